@@ -24,14 +24,22 @@ final class ElementPairs {
         knownByWritten.put(element, original);
       }
     }
+    // An equal element can be a new entity, or another one that the event has edited. The runtime
+    // traces no instances for a value without unknown fields, where that makes no difference.
+    if (!known.containsUnknownFields()) {
+      pairEqualElements(known, written, knownByWritten);
+    }
+    return knownByWritten;
+  }
+
+  private static void pairEqualElements(
+      ValueNode known, ValueNode written, Map<ValueNode, ValueNode> knownByWritten) {
+    Set<ValueNode> paired = new HashSet<>(knownByWritten.values());
     Map<Object, Deque<ValueNode>> byContent = new HashMap<>();
     for (ValueNode element : known.elements) {
       if (!paired.contains(element)) {
         byContent.computeIfAbsent(element.getContent(), unused -> new ArrayDeque<>()).add(element);
       }
-    }
-    if (!known.hasEqualContent(written)) {
-      byContent.values().removeIf(ElementPairs::differInStoredJson);
     }
     for (ValueNode element : written.elements) {
       Deque<ValueNode> equal = byContent.get(element.getContent());
@@ -39,11 +47,5 @@ final class ElementPairs {
         knownByWritten.put(element, equal.removeFirst());
       }
     }
-    return knownByWritten;
-  }
-
-  /** Nothing tells which of such elements a written copy stands for. */
-  private static boolean differInStoredJson(Deque<ValueNode> equal) {
-    return equal.stream().anyMatch(each -> !each.storedJson.equals(equal.getFirst().storedJson));
   }
 }

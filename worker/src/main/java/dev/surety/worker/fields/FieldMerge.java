@@ -25,13 +25,6 @@ import org.jspecify.annotations.Nullable;
  * #finishMerge} then pairs the removed objects with the added ones, across all keys.
  */
 final class FieldMerge {
-  /**
-   * @param owner the nearest written class instance around the position, or null
-   * @param hasChangedAncestor whether an enclosing object has changed elsewhere, and so may now
-   *     describe another entity
-   */
-  private record Scope(@Nullable ValueNode owner, boolean hasChangedAncestor) {}
-
   private record RemovedObject(ValueNode node, Location location, @Nullable ValueNode owner) {}
 
   private final ObjectIdentities identities;
@@ -52,7 +45,7 @@ final class FieldMerge {
 
   /** A null node is an absent value. */
   void mergeValue(@Nullable ValueNode known, @Nullable ValueNode written, Location root) {
-    mergeNode(known, written, root, new Scope(null, false));
+    mergeNode(known, written, root, null);
   }
 
   /** Call this after every changed value is merged. */
@@ -68,43 +61,45 @@ final class FieldMerge {
     }
   }
 
+  /**
+   * @param owner the nearest written class instance around the position, or null
+   */
   private void mergeNode(
-      @Nullable ValueNode known, @Nullable ValueNode written, Location location, Scope scope) {
+      @Nullable ValueNode known,
+      @Nullable ValueNode written,
+      Location location,
+      @Nullable ValueNode owner) {
     if (known == null || written == null) {
-      recordReplacement(known, written, location, scope);
+      recordReplacement(known, written, location, owner);
     } else if (known.isClassInstance() && written.json.isObject()) {
-      mergeObject(known, written, location, scope);
+      mergeObject(known, written, location, owner);
     } else if (known.isMap() && written.json.isObject()) {
       for (String name : listMemberNames(known, written)) {
         Location entry = location.enterMember(known, name);
-        mergeNode(known.members.get(name), written.members.get(name), entry, scope);
+        mergeNode(known.members.get(name), written.members.get(name), entry, owner);
       }
     } else if (known.json.isArray() && written.json.isArray()) {
-      mergeArray(known, written, location.enterElement(), scope);
+      mergeArray(known, written, location.enterElement(), owner);
     } else {
-      recordReplacement(known, written, location, scope);
+      recordReplacement(known, written, location, owner);
     }
   }
 
-  private void mergeObject(ValueNode known, ValueNode written, Location location, Scope scope) {
+  private void mergeObject(
+      ValueNode known, ValueNode written, Location location, @Nullable ValueNode owner) {
     String identityField = location.findIdentityField(known);
     if (identityField != null
         && !identities
             .getIdentity(known, identityField)
             .equals(identities.getIdentity(written, identityField))) {
-      recordReplacement(known, written, location, scope);
+      recordReplacement(known, written, location, owner);
       return;
     }
-    List<String> changedNames =
-        listMemberNames(known, written).stream()
-            .filter(name -> !haveEqualMember(known, written, name))
-            .toList();
+    boolean isEqual = known.hasEqualContent(written);
+    // A new instance can describe another entity, even if all of its known fields are equal.
     boolean isSameEntity =
-        identityField != null
-            || location.isStable()
-            || (changedNames.isEmpty()
-                && (!scope.hasChangedAncestor || known.isSameObject(written)));
-    if (!changedNames.isEmpty()) {
+        identityField != null || location.isStable() || known.isSameObject(written);
+    if (!isEqual) {
       changedObjects.add(written);
     }
     known.unknownFields.forEach(
@@ -117,21 +112,20 @@ final class FieldMerge {
             written.keepField(name, value, field);
           } else if (!value.isNull()) {
             throw field.createFailure(
-                changedNames.isEmpty()
-                    ? "the event replaces its object, and changes an enclosing one"
+                isEqual
+                    ? "the event replaces its object with a new instance"
                     : "the event changes its object",
                 location.describeStableObject());
           }
         });
     for (String name : listMemberNames(known, written)) {
-      boolean hasOtherChange = changedNames.size() > (changedNames.contains(name) ? 1 : 0);
-      var inner = new Scope(written, !isSameEntity && (scope.hasChangedAncestor || hasOtherChange));
       Location member = location.enterMember(known, name);
-      mergeNode(known.members.get(name), written.members.get(name), member, inner);
+      mergeNode(known.members.get(name), written.members.get(name), member, written);
     }
   }
 
-  private void mergeArray(ValueNode known, ValueNode written, Location location, Scope scope) {
+  private void mergeArray(
+      ValueNode known, ValueNode written, Location location, @Nullable ValueNode owner) {
     known.lostElements.forEach(element -> refuseLostElement(element, location));
     Map<ValueNode, ValueNode> knownByWritten = ElementPairs.pairUnchangedElements(known, written);
     if (isEditedInPlace(known, written, knownByWritten)) {
@@ -141,11 +135,11 @@ final class FieldMerge {
         }
       }
     }
-    written.elements.forEach(each -> mergeNode(knownByWritten.get(each), each, location, scope));
+    written.elements.forEach(each -> mergeNode(knownByWritten.get(each), each, location, owner));
     Set<ValueNode> paired = new HashSet<>(knownByWritten.values());
     known.elements.stream()
         .filter(element -> !paired.contains(element))
-        .forEach(element -> recordReplacement(element, null, location, scope));
+        .forEach(element -> recordReplacement(element, null, location, owner));
   }
 
   /** Whether the list has not shrunk, and each unchanged element is at its index. */
@@ -170,16 +164,19 @@ final class FieldMerge {
   }
 
   private void recordReplacement(
-      @Nullable ValueNode known, @Nullable ValueNode written, Location location, Scope scope) {
+      @Nullable ValueNode known,
+      @Nullable ValueNode written,
+      Location location,
+      @Nullable ValueNode owner) {
     if (known != null && known.isClassInstance()) {
-      removedObjects.add(new RemovedObject(known, location, scope.owner));
+      removedObjects.add(new RemovedObject(known, location, owner));
     } else if (known != null) {
-      visitChildren(known, location, (child, at) -> recordReplacement(child, null, at, scope));
+      visitChildren(known, location, (child, at) -> recordReplacement(child, null, at, owner));
     }
     if (written != null && written.isClassInstance()) {
-      addedObjects.put(written, scope.owner);
+      addedObjects.put(written, owner);
     } else if (written != null) {
-      written.getChildren().forEach(child -> recordReplacement(null, child, location, scope));
+      written.getChildren().forEach(child -> recordReplacement(null, child, location, owner));
     }
   }
 
@@ -220,8 +217,7 @@ final class FieldMerge {
           if (objects.size() == 1 && added.size() == 1) {
             RemovedObject source = objects.getFirst();
             addedObjects.remove(added.getFirst());
-            mergeObject(
-                source.node, added.getFirst(), source.location, new Scope(key.owner, false));
+            mergeObject(source.node, added.getFirst(), source.location, key.owner);
           } else {
             unpaired.addAll(objects);
           }
@@ -232,7 +228,7 @@ final class FieldMerge {
   /** An object that the code has passed on unchanged keeps its fields at its new position. */
   private void pairMovedObjects(ValueNode known, Location location, Successors successors) {
     List<ValueNode> moved = successors.takeSameObjects(known);
-    moved.forEach(written -> mergeObject(known, written, location, new Scope(null, false)));
+    moved.forEach(written -> mergeObject(known, written, location, null));
     if (moved.isEmpty()) {
       visitChildren(known, location, (child, at) -> pairMovedObjects(child, at, successors));
     }
@@ -295,10 +291,5 @@ final class FieldMerge {
     Set<String> names = new LinkedHashSet<>(known.members.keySet());
     names.addAll(written.members.keySet());
     return names;
-  }
-
-  private static boolean haveEqualMember(ValueNode known, ValueNode written, String name) {
-    ValueNode member = known.members.get(name);
-    return member != null && member.hasEqualContent(written.members.get(name));
   }
 }

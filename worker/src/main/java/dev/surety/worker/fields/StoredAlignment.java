@@ -20,7 +20,6 @@ final class StoredAlignment {
 
   /** Adds the unknown fields of {@code stored} to {@code known}, which was decoded from it. */
   static void alignNode(JsonNode stored, ValueNode known) {
-    known.storedJson = stored;
     if (stored.isArray() && known.json.isArray()) {
       alignElements(stored, known);
     } else if (known.json.isObject()) {

@@ -41,11 +41,9 @@ final class ValueNode {
   final List<ValueNode> elements = new ArrayList<>();
 
   /**
-   * The stored members that the class lacks. Set by {@link StoredAlignment}, as are the next two.
+   * The stored members that the class lacks. Set by {@link StoredAlignment}, as is the next field.
    */
   final Map<String, JsonNode> unknownFields = new LinkedHashMap<>();
-
-  JsonNode storedJson;
 
   /** Stored elements that reading has changed, merged or dropped. */
   final List<ValueNode> lostElements = new ArrayList<>();
@@ -56,7 +54,6 @@ final class ValueNode {
   ValueNode(JsonNode json, @Nullable Object instance) {
     this.json = json;
     this.instance = instance;
-    storedJson = json;
   }
 
   /**

@@ -12,6 +12,7 @@ import dev.surety.protocol.DeliveryResult;
 import dev.surety.protocol.StateEntry;
 import dev.surety.sdk.Json;
 import dev.surety.sdk.Processor;
+import dev.surety.sdk.ProcessorContext;
 import dev.surety.sdk.StateKey;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -162,7 +163,10 @@ class UnknownFieldsPropertyTest {
               Stream.of(old.list, old.set, old.map.values()).forEach(items::addAll);
             }
             Account next = buildAccount(items);
-            if (isLenient) {
+            if (passesObjectsOn && !account.isChanged) {
+              StateKey<?> key = isLenient ? lenientKey : plainKey;
+              passValueOn(context, key);
+            } else if (isLenient) {
               context.set(
                   lenientKey,
                   new LenientAccount(next.id, next.count, next.list, next.set, next.map));
@@ -175,6 +179,10 @@ class UnknownFieldsPropertyTest {
           StateEntry.newBuilder().setKey("k").setValueJson(ByteString.copyFromUtf8(storedJson));
       return Deliveries.createRunner(code, new StateCache(0))
           .runDelivery(Deliveries.createDelivery("s", 1, "e").addState(entry).build());
+    }
+
+    private static <T> void passValueOn(ProcessorContext context, StateKey<T> key) {
+      context.set(key, context.get(key).orElseThrow());
     }
 
     private <T> StateKey<T> declare(StateKey<T> key) {

@@ -13,6 +13,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.JsonTypeName;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.fasterxml.jackson.core.type.TypeReference;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -96,7 +97,47 @@ class UnknownFieldsTest {
     String json = "{'id':'a','count':1,'x':[5e0,1.50,{'y':null}]}";
     storeJson("k", json);
 
-    assertUpdate(ITEM, item -> new Item("a", 1), json);
+    assertUpdate(ITEM, item -> item, json);
+  }
+
+  @Test
+  void givesNoFieldToANewInstanceWithEqualKnownFields() {
+    storeJson("k", A);
+
+    assertThat(updateValue(ITEM, item -> new Item("a", 1))).contains("\"x\"", "a new instance");
+    assertThat(
+            runEvent(
+                context -> {
+                  context.remove(ITEM);
+                  context.set(ITEM, new Item("a", 1));
+                }))
+        .contains("field \"x\"");
+    assertUpdate(ITEM.withStableIdentity(), item -> new Item("a", 1), A);
+    assertUpdate(ITEM.withRemovedFields("x"), item -> new Item("a", 1), "{'id':'a','count':1}");
+  }
+
+  @Test
+  void givesTheNewTailOfAQueueNoFieldOfAnEqualHead() {
+    storeJson("k", "[" + A + "," + B + "]");
+
+    assertThat(updateValue(LIST, old -> List.of(old.get(1), new Item("a", 1)))).contains("[].x");
+  }
+
+  @Test
+  void keepsAFieldAtItsStableIndexIfAnotherElementChangesToEqualKnownFields() {
+    storeJson("k", "[{'id':'a','count':0}," + A + "]");
+
+    assertUpdate(
+        LIST.withStableIdentity("[]"),
+        old -> List.of(new Item("a", 1), new Item("a", 2)),
+        "[{'id':'a','count':1},{'id':'a','count':2,'x':1}]");
+  }
+
+  @Test
+  void losesNoFieldOfAnElementThatChangesToTheKnownFieldsOfARemovedOne() {
+    storeJson("k", "[" + A + ",{'id':'a','count':2}]");
+
+    assertThat(updateValue(LIST, old -> List.of(new Item("a", 2)))).contains("[].x");
   }
 
   @Test
@@ -134,8 +175,10 @@ class UnknownFieldsTest {
     assertThat(updateValue(INVOICE, old -> new Invoice(8, new Address("c")))).contains("address.x");
     assertUpdate(
         INVOICE, old -> new Invoice(8, old.address), "{'id':8,'address':{'city':'c','x':1}}");
+    assertThat(updateValue(INVOICE.withStableIdentity(), old -> new Invoice(9, new Address("c"))))
+        .contains("address.x");
     assertUpdate(
-        INVOICE.withStableIdentity(),
+        INVOICE.withStableIdentity("address"),
         old -> new Invoice(9, new Address("c")),
         "{'id':9,'address':{'city':'c','x':1}}");
     assertThat(updateValue(INVOICE.withStableIdentity(), old -> new Invoice(9, new Address("d"))))
@@ -166,9 +209,27 @@ class UnknownFieldsTest {
 
     assertUpdate(
         CART,
-        old -> new Cart(List.of(new Item("c", 1), new Item("b", 1), new Item("a", 1))),
+        old -> new Cart(List.of(new Item("c", 1), old.items.get(1), old.items.get(0))),
         "{'items':[{'id':'c','count':1}," + B + "," + A + "]}");
-    assertUpdate(CART, old -> new Cart(List.of(new Item("a", 1))), "{'items':[" + A + "]}");
+    assertUpdate(CART, old -> new Cart(List.of(old.items.getLast())), "{'items':[" + A + "]}");
+  }
+
+  @Test
+  void keepsTheFieldsOfAReorderedSetFromWhichAnElementIsRemoved() {
+    StateKey<HashSet<Item>> key = StateKey.of("k", new TypeReference<>() {});
+    List<String> elements = new ArrayList<>();
+    for (int index = 0; index < 30; index++) {
+      elements.add("{'id':'a%d','count':1,'x':%d}".formatted(index, index));
+    }
+    storeJson("k", "[" + String.join(",", elements) + "]");
+    UnaryOperator<HashSet<Item>> removeLast =
+        items -> {
+          items.remove(new Item("a29", 1));
+          return items;
+        };
+
+    assertThat(updateValue(key, removeLast)).isEmpty();
+    assertThat(getJson("k")).contains(elements.subList(0, 29)).doesNotContain("a29");
   }
 
   @Test
@@ -325,6 +386,21 @@ class UnknownFieldsTest {
         ORDERS,
         List::reversed,
         "[{'type':'paid','id':2,'cents':6},{'type':'open','id':1,'cents':5}]");
+  }
+
+  @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, include = JsonTypeInfo.As.WRAPPER_OBJECT)
+  @JsonTypeName("w")
+  record Wrapped(int id) {}
+
+  @Test
+  void followsInstancesInWrappersAndNestedLists() {
+    StateKey<List<List<Wrapped>>> key = StateKey.of("k", new TypeReference<>() {});
+    storeJson("k", "[[{'w':{'id':1,'x':1}},{'w':{'id':2,'x':2}}]]");
+
+    assertUpdate(
+        key,
+        old -> List.of(List.of(new Wrapped(1)), old.getFirst().reversed()),
+        "[[{'w':{'id':1}}],[{'w':{'id':2,'x':2}},{'w':{'id':1,'x':1}}]]");
   }
 
   @Test
