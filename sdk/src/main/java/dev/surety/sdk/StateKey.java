@@ -12,8 +12,9 @@ import java.util.stream.Stream;
  * The name and type of one value in a processor's per-stream state.
  *
  * <p>Another build may have stored fields that this type lacks. They stay in an object that the
- * code has read and sets again unchanged, and go with a removed one. An event that changes such an object, or replaces it with a new instance, fails unless the key declares
- * {@link #withRemovedFields} or {@link #withStableIdentity}.
+ * code has read and sets again unchanged, and go with a removed one. An event that changes such an
+ * object, or replaces it with a new instance, fails unless the key declares {@link
+ * #withRemovedFields} or {@link #withStableIdentity}.
  */
 public final class StateKey<T> {
   private final String name;

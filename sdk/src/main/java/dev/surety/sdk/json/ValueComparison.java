@@ -9,10 +9,13 @@ import java.net.URL;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.time.temporal.TemporalAccessor;
 import java.util.Arrays;
+import java.util.Calendar;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.Date;
 import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -89,6 +92,11 @@ final class ValueComparison {
           "",
           "it is not a JSON property. Annotate it with @JsonProperty to keep it, or with @JsonIgnore to drop it");
 
+  private static final Difference UNWRITTEN_TIME =
+      new Difference(
+          "",
+          "it is a time that is not a JSON property, so each reader computes it again. Annotate it with @JsonProperty to keep it, or with @JsonIgnore if it is constant or derived");
+
   /** Null for state. Data has no declared type, so each object in it is copied as its own class. */
   private final @Nullable Function<Object, @Nullable Object> dataCopier;
 
@@ -99,6 +107,9 @@ final class ValueComparison {
   private @Nullable ValueField enclosingField;
 
   private @Nullable Class<?> enclosingClass;
+
+  /** Whether a map key or an enclosing format decides the JSON, instead of the properties. */
+  private boolean isInsideFormat;
 
   private ValueComparison(@Nullable Function<Object, @Nullable Object> dataCopier) {
     this.dataCopier = dataCopier;
@@ -240,10 +251,10 @@ final class ValueComparison {
       return new Difference("", "it is read back without its comparator");
     }
     if (value instanceof Map<?, ?> map && copy instanceof Map<?, ?> mapCopy) {
-      return compareMaps(map, mapCopy);
+      return compareMaps(map, mapCopy, /* writesKeysAsText= */ true);
     }
     if (value instanceof Set<?> set && copy instanceof Set<?> setCopy) {
-      return compareMaps(toKeys(set), toKeys(setCopy));
+      return compareMaps(toKeys(set), toKeys(setCopy), /* writesKeysAsText= */ false);
     }
     Collection<?> elements = findElements(value);
     Collection<?> elementCopies = findElements(copy);
@@ -294,12 +305,38 @@ final class ValueComparison {
     ValueField outerField = enclosingField;
     enclosingClass = owner.getClass();
     enclosingField = field;
-    Difference difference = compareValues(value, copy);
+    boolean isFormatted =
+        field.hasCustomFormat()
+            || (!field.isExposed() && WrittenFields.forType(owner.getClass()).choosesFormat());
+    Difference difference = compareMember(value, copy, isFormatted);
     enclosingClass = outerClass;
     enclosingField = outerField;
+    if (difference == null && !isFormatted && isUnwrittenTime(field, owner, value, copy)) {
+      return prependPath(field.field().getName(), UNWRITTEN_TIME);
+    }
     return prependPath(
         field.field().getName(),
         difference == null || field.isExposed() ? difference : NO_PROPERTY);
+  }
+
+  private @Nullable Difference compareMember(
+      @Nullable Object value, @Nullable Object copy, boolean isFormatted) {
+    boolean wasInsideFormat = isInsideFormat;
+    isInsideFormat |= isFormatted;
+    Difference difference = compareValues(value, copy);
+    isInsideFormat = wasInsideFormat;
+    return difference;
+  }
+
+  /** An initial value such as {@code LocalDate.now()} is equal in the copy, but not tomorrow. */
+  @SuppressWarnings("ReferenceEquality") // The copy shares a constant.
+  private boolean isUnwrittenTime(
+      ValueField field, Object owner, @Nullable Object value, @Nullable Object copy) {
+    return !field.isExposed()
+        && !isInsideFormat
+        && value != copy
+        && (value instanceof TemporalAccessor || value instanceof Date || value instanceof Calendar)
+        && !WrittenFields.forType(owner.getClass()).isWritten(owner, field);
   }
 
   /**
@@ -313,7 +350,7 @@ final class ValueComparison {
       return null;
     }
     // An equal value needs no JSON, which a serializer can vary, as one that encrypts does.
-    if (new ValueComparison(null).compareValues(value, copy) == null) {
+    if (new ValueComparison(null).compareMember(value, copy, /* isFormatted= */ true) == null) {
       return null;
     }
     if (!field.hasCustomFormat() && WrittenFields.forType(owner.getClass()).isUnlinked(field)) {
@@ -360,7 +397,8 @@ final class ValueComparison {
     return difference;
   }
 
-  private @Nullable Difference compareMaps(Map<?, ?> map, Map<?, ?> copy) {
+  private @Nullable Difference compareMaps(
+      Map<?, ?> map, Map<?, ?> copy, boolean writesKeysAsText) {
     if (map.size() != copy.size()) {
       return OTHER_SIZE;
     }
@@ -371,7 +409,7 @@ final class ValueComparison {
     for (Map.Entry<?, ?> entry : map.entrySet()) {
       Map.Entry<?, ?> match = findEntry(entry.getKey(), unmatched);
       unmatched.remove(match.getKey());
-      Difference difference = compareValues(entry.getKey(), match.getKey());
+      Difference difference = compareMember(entry.getKey(), match.getKey(), writesKeysAsText);
       if (difference == null) {
         difference = prependPath(entry.getKey(), compareValues(entry.getValue(), match.getValue()));
       }
@@ -389,7 +427,7 @@ final class ValueComparison {
       return equalEntry;
     }
     for (Map.Entry<?, ?> entry : entries.values()) {
-      if (compareValues(key, entry.getKey()) == null) {
+      if (compareMember(key, entry.getKey(), /* isFormatted= */ true) == null) {
         return entry;
       }
     }

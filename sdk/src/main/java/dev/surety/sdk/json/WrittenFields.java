@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.JsonSerializable;
 import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
 import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
 import dev.surety.sdk.json.ValueFields.ValueField;
+import java.time.temporal.Temporal;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -75,8 +76,9 @@ final class WrittenFields {
   }
 
   /**
-   * Returns whether {@code field} is a property, or an accessor returns its very object. A scalar
-   * or a constant proves nothing, since another accessor can have the same one by chance.
+   * Returns whether {@code field} is a property, or an accessor returns its very object. A constant
+   * or a scalar other than a time proves nothing, since another accessor can have the same one by
+   * chance.
    */
   @SuppressWarnings("ReferenceEquality")
   boolean isWritten(Object owner, ValueField field) {
@@ -86,7 +88,7 @@ final class WrittenFields {
         || hasGetterWithoutAffix(owner, field)
         || (value != null
             && !(value instanceof Enum)
-            && !ValueComparison.isLosslessScalar(value.getClass())
+            && (value instanceof Temporal || !ValueComparison.isLosslessScalar(value.getClass()))
             && otherAccessors.stream().anyMatch(accessor -> accessor.getValue(owner) == value));
   }
 

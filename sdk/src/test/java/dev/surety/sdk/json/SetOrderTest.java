@@ -323,6 +323,9 @@ class SetOrderTest {
   @Test
   void writesElementsWhoseSerializerReadsTheEnclosingObject() {
     assertThat(encodePayload(new Bucket("x/", Set.of("a", "b")))).contains("'x/a'", "'x/b'");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> encodeData(new Bucket("x/", Set.of("a", "b"))))
+        .withMessageContainingAll("field \"keys\"", "a deserializer for its format");
   }
 
   @Test

@@ -1,0 +1,121 @@
+package dev.surety.sdk.json;
+
+import static dev.surety.sdk.json.RoundTrips.assertReadsBackEqual;
+import static dev.surety.sdk.json.RoundTrips.assertWriteIsRefused;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import com.fasterxml.jackson.annotation.JsonAutoDetect;
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonValue;
+import dev.surety.sdk.StateKey;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A field that the JSON does not carry reads back equal today, even if a clock initializes it. */
+@SuppressWarnings({"UnusedVariable", "UnusedMethod"}) // Jackson uses them.
+class UnwrittenTimeTest {
+  private static final ThreadLocal<Integer> EPOCH_DAY = ThreadLocal.withInitial(() -> 20_000);
+
+  static final class Trial {
+    public String plan = "pro";
+    private final LocalDate startedOn = getToday();
+  }
+
+  record Trials(Set<Trial> all) {}
+
+  @Test
+  void refusesADateThatEachReaderWouldTakeFromItsClock() {
+    assertWriteIsRefused(new Trial(), "field \"startedOn\"", "@JsonProperty", "@JsonIgnore");
+    assertWriteIsRefused(new Trials(Set.of(new Trial())), "startedOn");
+  }
+
+  static final class DeclaredTrial {
+    private final Instant epoch = Instant.EPOCH;
+    @JsonProperty private LocalDate startedOn = getToday();
+    @JsonIgnore private final LocalDate readOn = getToday();
+    private LocalDate lastDay = getToday().plusDays(30);
+
+    public LocalDate getEnd() {
+      return lastDay;
+    }
+
+    public void setEnd(LocalDate end) {
+      lastDay = end;
+    }
+  }
+
+  @JsonAutoDetect(fieldVisibility = JsonAutoDetect.Visibility.ANY)
+  static final class VisibleTrial {
+    private LocalDate startedOn = getToday();
+  }
+
+  static class Day {
+    private final LocalDate date;
+
+    public Day(String text) {
+      date = LocalDate.parse(text);
+    }
+
+    @Override
+    public String toString() {
+      return date.toString();
+    }
+  }
+
+  static final class TextDay extends Day {
+    @JsonCreator
+    TextDay(String text) {
+      super(text);
+    }
+
+    @JsonValue
+    String formatDate() {
+      return toString();
+    }
+  }
+
+  record Usage(TextDay first, Map<Day, Long> totals) {}
+
+  @Test
+  void acceptsATimeThatIsWrittenConstantOrIgnored() {
+    assertReadsBackEqual(new DeclaredTrial(), new VisibleTrial());
+    var usage = new Usage(new TextDay("2027-01-01"), Map.of(new Day("2027-01-02"), 5L));
+    StateKey<Usage> key = StateKey.of("usage", Usage.class);
+    assertThat(key.decodeValue(key.encodeValue(usage))).hasToString(usage.toString());
+  }
+
+  static final class NumberedTrial {
+    public String plan = "pro";
+    private final int startDay = EPOCH_DAY.get();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A number from a clock looks like a constant",
+      withExceptions = AssertionError.class)
+  void keepsOrRefusesANumberThatEachReaderWouldTakeFromItsClock() {
+    StateKey<NumberedTrial> key = StateKey.of("trial", NumberedTrial.class);
+    var trial = new NumberedTrial();
+    if (catchThrowable(() -> key.encodeValue(trial)) instanceof IllegalArgumentException) {
+      return;
+    }
+    byte[] json = key.encodeValue(trial);
+    EPOCH_DAY.set(trial.startDay + 1);
+    try {
+      assertThat(key.decodeValue(json).startDay).isEqualTo(trial.startDay);
+    } finally {
+      EPOCH_DAY.remove();
+    }
+  }
+
+  private static LocalDate getToday() {
+    return LocalDate.ofEpochDay(EPOCH_DAY.get());
+  }
+}
