@@ -55,7 +55,9 @@ export function createObligationActions(obligation) {
     buttons.push(createDecision('Resolve', 'resolve', detail, { findings: open ? OPEN_FINDINGS : FINDINGS }));
   }
   if (obligation.needs_attention) {
-    const detail = 'It leaves the list of what needs attention. No finding is recorded, and no processor is told.';
+    const isDenied = obligation.withheld && !obligation.requires_denial && !tookEffect;
+    const result = isDenied ? 'Processors are told that it had no effect.' : 'No finding is recorded, and no processor is told.';
+    const detail = `It leaves the list of what needs attention. ${result}`;
     buttons.push(createDecision('Dismiss', 'dismiss', detail));
   }
   if (open && obligation.withdrawn === null) {

@@ -177,6 +177,7 @@ class CommandFailureTest {
   @ValueSource(
       strings = {
         "obligations resolve --expired",
+        "obligations resolve --all --expired",
         "obligations resubmit",
         "obligations resubmit --dry-run",
         "obligations resubmit ID --dry-run",

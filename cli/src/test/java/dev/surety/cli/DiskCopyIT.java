@@ -19,6 +19,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -133,11 +134,14 @@ class DiskCopyIT {
     assertThat(runCommand("cluster", "status")).containsPattern("without a finding: +2");
     assertThat(runCommand("obligations", "resubmit", "--all")).contains("Applied: 0. Refused: 2");
 
-    runCommand("obligations", "resolve", "--stream", "sent", "--fulfilled");
-    assertThat(runCommand("obligations", "resolve", "--all", "--expired", "--dry-run"))
+    assertThat(runCommand("obligations", "resolve", "--all", "--expired", "--listed-at=2020-01-01"))
+        .contains("not_listed", "Applied: 0. Refused: 2");
+    String listedAt = "--listed-at=" + Instant.now();
+    runCommand("obligations", "resolve", "--stream", "sent", "--fulfilled", listedAt);
+    assertThat(runCommand("obligations", "resolve", "--all", "--expired", listedAt, "--dry-run"))
         .contains("unsent", "Would apply: 1");
     assertThat(listIds("denied")).isEmpty();
-    runCommand("obligations", "resolve", "--provider", provider, "--expired");
+    runCommand("obligations", "resolve", "--provider", provider, "--expired", listedAt);
     assertThat(runCommand("obligations", "resubmit", "--all")).contains("Applied: 1. Refused: 0");
 
     assertThat(Waits.waitUntil(TIMEOUT, () -> readOutcomes("unsent").contains("fulfilled")))

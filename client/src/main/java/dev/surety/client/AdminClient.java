@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -156,15 +157,19 @@ public final class AdminClient {
   /**
    * Records {@code finding} for each selected obligation that a recovery has withheld, and that has
    * no finding since. A denial must hold for the work under any key, and for the key itself.
+   *
+   * @param listedAt when the listing that you checked began. What was withheld later is refused
    */
   public BulkResult resolveWithheld(
       Selection selection,
+      Instant listedAt,
       Finding finding,
       boolean dryRun,
       String comment,
       Consumer<JsonNode> onItem) {
     Request request =
         Request.create("POST", "recovery", "resolve")
+            .withQuery("listed_at", listedAt)
             .withJson(finding.fields.deepCopy().put("comment", comment));
     return runPages(request, selection, dryRun, onItem);
   }

@@ -23,6 +23,7 @@ import dev.surety.protocol.OperatorRequest;
 import dev.surety.protocol.Outcome;
 import dev.surety.protocol.OutcomeKind;
 import dev.surety.protocol.PartitionRequest;
+import dev.surety.protocol.PartitionResponse;
 import dev.surety.protocol.StreamRecord;
 import dev.surety.protocol.TimerChange;
 import java.time.Duration;
@@ -37,6 +38,8 @@ import org.junit.jupiter.params.provider.ValueSource;
  * An operator's findings, resubmits, reruns and confirmations after a recovery that lost history.
  */
 class RestoreDecisionTest extends RestoreTestBase {
+  private static final String NOTE_TYPE = "surety.obligation.note";
+
   @Test
   void withheldObligationIsResubmittedOnlyAfterADenialAndKeepsItsKey() {
     withholdEvents("order1");
@@ -238,7 +241,7 @@ class RestoreDecisionTest extends RestoreTestBase {
     withholdEvents("order1", "order2", "order3", "order4", "order5");
     List<Long> offsets = listOffsets(ObligationFilter.OBLIGATION_FILTER_WITHHELD);
     resolveObligation(offsets.get(1), FULFILMENT);
-    fixture.operate(STREAM, OperatorRequest.newBuilder().setDismissOffset(offsets.get(2)));
+    dismissObligation(offsets.get(2));
     BulkRequest.Builder denial =
         createBulkRequest(BULK_ACTION_RESOLVE).setFinding(DENIAL).setLimit(1);
 
@@ -315,6 +318,93 @@ class RestoreDecisionTest extends RestoreTestBase {
     assertThat(listSentTargets()).doesNotContain("remind1");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void processorDoesNotCompensateForWorkThatIsResubmitted(boolean isOpen) {
+    startHistory(KEYS_AND_LOOKUP);
+    deployCompensatingCode();
+    if (isOpen) {
+      processEvents("order1");
+      recordRestore();
+      fixture.advanceTime(Duration.ofSeconds(30));
+      denyObligation(FIRST);
+    } else {
+      withholdEvents("order1");
+    }
+
+    repeatBulkSteps();
+
+    assertThat(listSentTargets()).containsExactly("sandbox");
+    assertThat(getCounts().getWithheldCount() + getCounts().getDeniedCount()).isZero();
+    assertThat(getCounts().getOutcomeUnknownCount()).isZero();
+  }
+
+  @Test
+  void dismissalOfADeniedObligationUnlistsItAndLetsTheProcessorCompensateOnce() {
+    deployCompensatingCode();
+    withholdEvents("order1");
+    denyObligation(FIRST);
+    assertThat(getObligation(FIRST).getNeedsAttention()).isTrue();
+
+    assertThat(dismissObligation(FIRST).hasError()).isFalse();
+    assertThat(dismissObligation(FIRST).hasError()).isTrue();
+    repeatBulkSteps();
+
+    assertThat(listSentTargets()).containsExactly("refund");
+    assertThat(getCounts().getWithheldCount() + getCounts().getDeniedCount()).isZero();
+  }
+
+  @Test
+  void dismissalAfterASecondRestoreDoesNotReportTheVoidDenial() {
+    deployCompensatingCode();
+    withholdEvents("order1");
+    denyObligation(FIRST);
+    recordRestore();
+
+    assertThat(dismissObligation(FIRST).hasError()).isFalse();
+    repeatBulkSteps();
+
+    assertThat(appliedSends).isEmpty();
+    assertThat(getCounts().getWithheldCount() + getCounts().getDeniedCount()).isZero();
+  }
+
+  @Test
+  void operatorCorrectsAWrongDenialBeforeTheResubmit() {
+    withholdEvents("order1");
+    denyObligation(FIRST);
+
+    assertThat(resolveObligation(FIRST, DENIAL).hasError()).isTrue();
+    assertThat(resolveObligation(FIRST, FULFILMENT).hasError()).isFalse();
+
+    assertThat(runAction(BULK_ACTION_RESUBMIT)).isEmpty();
+    assertThat(getCounts().getDeniedCount()).isZero();
+  }
+
+  /** The lost history has done the next step too, which the first finding makes known. */
+  @Test
+  void bulkDenialLeavesOutWorkThatWasWithheldAfterTheListing() {
+    deployVersion(1, "order", NOTE_TYPE);
+    code =
+        (event, output) -> {
+          if (event.getType().equals("order")
+              || event.getData().toStringUtf8().contains("fulfilled")) {
+            output.addObligations(createObligation("step"));
+          }
+        };
+    withholdEvents("order1", "order2");
+    long listedAtMs = fixture.getWallMs();
+    resolveObligation(listOffsets(ObligationFilter.OBLIGATION_FILTER_WITHHELD).get(0), FULFILMENT);
+    runWorker();
+
+    assertThat(
+            sendPages(
+                createBulkRequest(BULK_ACTION_RESOLVE)
+                    .setFinding(DENIAL)
+                    .setListedAtMs(listedAtMs)))
+        .containsExactly("", "not_listed");
+    assertThat(runAction(BULK_ACTION_RESUBMIT)).containsExactly("", "predates_restore");
+  }
+
   @Test
   void onlyASingleResubmitSendsAnOverdueObligation() {
     code = (event, output) -> output.addObligations(createObligation("t").setTtlMs(5_000));
@@ -387,6 +477,35 @@ class RestoreDecisionTest extends RestoreTestBase {
     assertThat(sendPages(createBulkRequest(BULK_ACTION_CONFIRM_TIMERS).setDryRun(true))).hasSize(1);
     assertThat(runAction(BULK_ACTION_CONFIRM_TIMERS)).containsExactly("");
     assertThat(runAction(BULK_ACTION_CONFIRM_TIMERS)).isEmpty();
+  }
+
+  /** As in docs/writing-processors.md: an expired outcome or finding leads to a refund. */
+  private void deployCompensatingCode() {
+    deployVersion(1, "order", OUTCOME_TYPE, NOTE_TYPE);
+    code =
+        (event, output) -> {
+          String data = event.getData().toStringUtf8();
+          if (event.getType().equals("order")) {
+            output.addObligations(createObligation("sandbox"));
+          } else if (data.contains("\"expired\"")
+              && data.contains("sandbox")
+              && (event.getType().equals(OUTCOME_TYPE) || data.contains("\"resolution\""))) {
+            output.addObligations(createObligation("refund"));
+          }
+        };
+  }
+
+  private void repeatBulkSteps() {
+    for (int count = 0; count < 3; count++) {
+      resumeProvider();
+      resolveSelection(DENIAL);
+      runWorker();
+      runAction(BULK_ACTION_RESUBMIT);
+    }
+  }
+
+  private PartitionResponse dismissObligation(long offset) {
+    return fixture.operate(STREAM, OperatorRequest.newBuilder().setDismissOffset(offset));
   }
 
   private void runMinutes(int count) {

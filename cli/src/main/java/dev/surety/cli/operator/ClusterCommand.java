@@ -114,7 +114,7 @@ public final class ClusterCommand {
       output.printLine(
           "Every provider is paused, because most disks cannot be told from old images after a reboot.");
       output.printLine(
-          "If they are current, run `surety providers resume`. If they are images, restart the nodes with --restore.");
+          "If they are current, run `surety providers resume NAME` for each. If they are images, restart the nodes with --restore.");
       output.printLine("");
     }
     output.printFields(

@@ -4,13 +4,17 @@ import static dev.surety.cli.operator.Output.createColumn;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.surety.cli.operator.Converters.TextConverter;
+import dev.surety.cli.operator.Converters.TimeConverter;
 import dev.surety.cli.operator.Output.Column;
 import dev.surety.client.AdminClient;
 import dev.surety.client.AdminClient.Finding;
 import dev.surety.client.ObligationStatus;
 import dev.surety.client.Selection;
 import java.io.IOException;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -26,7 +30,7 @@ import picocli.CommandLine.Parameters;
 public final class ObligationsCommand {
   /** The obligation that a decision is about, and the reason for the record. */
   static final class Decision {
-    @Parameters(paramLabel = "ID")
+    @Parameters(index = "0", paramLabel = "ID")
     private String id;
 
     @Option(
@@ -58,6 +62,10 @@ public final class ObligationsCommand {
         description = "Recorded in the stream with the token's name.")
     private String comment;
 
+    boolean hasSelection() {
+      return withheld.hasSelection() || provider != null;
+    }
+
     Selection toSelection() {
       return withheld.toSelection().withProvider(provider);
     }
@@ -67,11 +75,10 @@ public final class ObligationsCommand {
         BiFunction<AdminClient, String, ObligationStatus> decideOne,
         BulkRunner.Action decideSelected)
         throws IOException {
-      boolean hasSelection = withheld.hasSelection() || provider != null;
-      if (ids.isEmpty() != hasSelection) {
+      if (ids.isEmpty() != hasSelection()) {
         throw connection.createUsageError("expected either an ID, or a selection or --all");
       }
-      if (hasSelection) {
+      if (hasSelection()) {
         BulkRunner.runAction(connection, withheld.dryRun, BulkRunner.ITEM_COLUMNS, decideSelected);
       } else if (withheld.dryRun) {
         throw connection.createUsageError("--dry-run needs a selection instead of an ID");
@@ -211,14 +218,26 @@ public final class ObligationsCommand {
   void resolveDoubt(
       @Mixin Connection connection,
       @Mixin BulkDecision decision,
-      @ArgGroup(multiplicity = "1") FindingOptions finding)
+      @ArgGroup(multiplicity = "1") FindingOptions finding,
+      @Option(
+              names = "--listed-at",
+              paramLabel = "TIME",
+              converter = TimeConverter.class,
+              description =
+                  "With a selection: when you listed the work that you checked. What was withheld later is refused.")
+          @Nullable Instant listedAt)
       throws IOException {
+    if (decision.hasSelection() != (listedAt != null)) {
+      throw connection.createUsageError(
+          "a selection needs --listed-at, the time at which you listed the withheld work, and an ID takes none");
+    }
     decision.runDecision(
         connection,
         (admin, id) -> admin.resolveDoubt(id, finding.toFinding(), decision.comment),
         (admin, onItem) ->
             admin.resolveWithheld(
                 decision.toSelection(),
+                Objects.requireNonNull(listedAt),
                 finding.toFinding(),
                 decision.withheld.dryRun,
                 decision.comment,
@@ -227,13 +246,22 @@ public final class ObligationsCommand {
 
   @Command(
       name = "dismiss",
-      description = "Take an unknown outcome off the list without a finding. It stays unknown.")
-  void dismissObligation(@Mixin Connection connection, @Mixin Decision decision)
+      description =
+          "Take obligations off the list. An unknown outcome stays unknown. For a denied one, processors get the finding.")
+  void dismissObligations(
+      @Mixin Connection connection,
+      @Mixin Decision decision,
+      @Parameters(index = "1..*", paramLabel = "ID", arity = "0..*")
+          @Nullable List<String> furtherIds)
       throws IOException {
+    List<String> ids = new ArrayList<>(List.of(decision.id));
+    ids.addAll(Objects.requireNonNullElse(furtherIds, List.of()));
     connection.runCommand(
         (client, output) ->
-            printObligation(
-                output, client.getAdmin().dismissObligation(decision.id, decision.comment)));
+            ids.forEach(
+                id ->
+                    printObligation(
+                        output, client.getAdmin().dismissObligation(id, decision.comment))));
   }
 
   @Command(

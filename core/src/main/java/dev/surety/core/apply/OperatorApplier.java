@@ -6,6 +6,7 @@ import dev.surety.core.effect.PendingReplies;
 import dev.surety.core.effect.ProviderSettings;
 import dev.surety.core.obligation.ObligationWriter;
 import dev.surety.core.obligation.OutcomeResolutions;
+import dev.surety.core.obligation.WithheldApplier;
 import dev.surety.core.obligation.WithheldIndex;
 import dev.surety.core.port.ProviderGateway;
 import dev.surety.core.processor.FailureDecisions;
@@ -99,7 +100,9 @@ final class OperatorApplier {
     OpenObligation obligation = stream.state.findOpenObligation(stream.keys, offset);
     if (obligation == null) {
       if (!isObligation(offset)
-          || !OutcomeResolutions.acceptsFinding(stream.state, stream.keys, offset)) {
+          || !OutcomeResolutions.acceptsFinding(stream.state, stream.keys, offset)
+          || (OutcomeResolutions.deniesEffect(outcome)
+              && WithheldIndex.awaitsResubmit(stream, offset))) {
         return rejectUnlessObligation(offset, "The obligation has no doubt left to resolve");
       }
       if (outcome.getCause() == Cause.CAUSE_OUTCOME_UNKNOWN
@@ -128,6 +131,9 @@ final class OperatorApplier {
       return rejectAsConflict(
           "The provider reports the request as pending, so it can still take effect. Cancel the"
               + " obligation, or resolve it as outcome_unknown");
+    } else if (obligation.getWithheld() && OutcomeResolutions.deniesEffect(outcome)) {
+      appendAction(createAction("resolve").setObligationOffset(offset));
+      WithheldApplier.denyObligation(stream, offset, obligation, outcome);
     } else {
       appendAction(createAction("resolve").setObligationOffset(offset));
       ObligationWriter.settleObligation(stream, offset, obligation, outcome);
@@ -139,11 +145,13 @@ final class OperatorApplier {
     if (!stream.state.isApplying(Rule.DISMISSALS)) {
       return rejectAsConflict("A dismissal needs feature version 3. Finish upgrading the nodes");
     }
-    if (!OutcomeResolutions.requiresManualResolution(stream.state, stream.keys, offset)) {
-      return rejectUnlessObligation(offset, "The obligation is not listed under outcome_unknown");
+    if (!OutcomeResolutions.requiresManualResolution(stream.state, stream.keys, offset)
+        && !WithheldIndex.isListed(stream.state, stream.keys, offset)) {
+      return rejectUnlessObligation(
+          offset, "The obligation is not listed under outcome_unknown, withheld or denied");
     }
     appendAction(createAction("dismiss").setObligationOffset(offset));
-    WithheldIndex.removeObligation(stream, offset);
+    WithheldIndex.dismissObligation(stream, offset);
     OutcomeResolutions.finishManualResolution(
         stream, offset, getRecorded(offset).getRequest().getProvider());
     return new CommandResult.Applied(List.of(offset));

@@ -39,6 +39,7 @@ public final class OutcomeResolutions {
   public static boolean acceptsFinding(PartitionState state, StreamKeys keys, long offset) {
     var stream = new StreamWriter(state, keys.getStream(), StateObserver.NONE, 0);
     return requiresManualResolution(stream.state, stream.keys, offset)
+        || WithheldIndex.isListed(state, keys, offset)
         || requiresDenial(state, keys, offset)
         || (!state.isApplyingUnversionedEntry()
             && listFindings(stream, state.getRecord(keys, offset).getObligationRecorded()).stream()
@@ -187,15 +188,12 @@ public final class OutcomeResolutions {
     StreamRecord previous = findEffectiveNote(settled.getOutcome(), listNotes(stream, recorded));
     Outcome known =
         previous == null ? settled.getOutcome() : previous.getObligationNote().getFinding();
-    note.setKind(classifyNote(known, note.getFinding()))
-        .setIdempotencyKey(settled.getIdempotencyKey())
-        .setProcessorId(settled.getProcessorId())
-        .setProvider(settled.getProvider())
-        .setTarget(settled.getTarget())
-        .setTag(settled.getTag())
-        .setRecordedRecoveryCount(stream.state.getConfiguration().getRecoveryCount());
-    if (recorded.hasResubmittedAsOffset()) {
-      note.setResubmittedAsOffset(recorded.getResubmittedAsOffset());
+    note.setKind(classifyNote(known, note.getFinding()));
+    if (note.getKind() == NoteKind.NOTE_KIND_RESOLUTION
+        && deniesEffect(note.getFinding())
+        && WithheldIndex.isListed(stream.state, stream.keys, note.getObligationOffset())) {
+      // A processor would retry or compensate for work that the operator is about to resubmit.
+      note.setKind(NoteKind.NOTE_KIND_DENIAL);
     }
     if (note.getKind() != NoteKind.NOTE_KIND_CONFIRMATION) {
       List<Cause> earlierCauses =
@@ -208,6 +206,31 @@ public final class OutcomeResolutions {
               settled.toBuilder().setOutcome(note.getFinding()).build(),
               earlierCauses,
               stream.nowMs);
+    }
+    return appendDescribedNote(stream, obligation, note);
+  }
+
+  /** Tells the processors of a denial, once an operator has decided against a resubmit. */
+  static void reportDenial(StreamWriter stream, long offset) {
+    StreamRecord obligation = stream.state.getRecord(stream.keys, offset);
+    ObligationNote last =
+        listNotes(stream, obligation.getObligationRecorded()).getLast().getObligationNote();
+    appendDescribedNote(
+        stream, obligation, last.toBuilder().setKind(NoteKind.NOTE_KIND_RESOLUTION));
+  }
+
+  private static long appendDescribedNote(
+      StreamWriter stream, StreamRecord obligation, ObligationNote.Builder note) {
+    ObligationRecorded recorded = obligation.getObligationRecorded();
+    ObligationSettled settled = getSettled(stream, recorded);
+    note.setIdempotencyKey(settled.getIdempotencyKey())
+        .setProcessorId(settled.getProcessorId())
+        .setProvider(settled.getProvider())
+        .setTarget(settled.getTarget())
+        .setTag(settled.getTag())
+        .setRecordedRecoveryCount(stream.state.getConfiguration().getRecoveryCount());
+    if (recorded.hasResubmittedAsOffset()) {
+      note.setResubmittedAsOffset(recorded.getResubmittedAsOffset());
     }
     // A lost history may have followed up the same obligation, so the note descends from it.
     return stream.appendRecord(

@@ -13,13 +13,21 @@ import dev.surety.protocol.OpenObligation;
 import dev.surety.protocol.Outcome;
 
 /** Takes an open obligation that {@link RestorePolicy} withholds to its outcome. */
-final class WithheldApplier {
+public final class WithheldApplier {
   static final Outcome WITHHELD_OUTCOME =
       EffectRules.createFailure(
           Cause.CAUSE_OUTCOME_UNKNOWN,
           "Withheld, because the history that a recovery lost may have done this work");
 
   private WithheldApplier() {}
+
+  /** An expired outcome would make a processor retry or compensate before the resubmit. */
+  public static void denyObligation(
+      StreamWriter stream, long offset, OpenObligation obligation, Outcome denial) {
+    ObligationWriter.settleObligation(stream, offset, obligation, WITHHELD_OUTCOME);
+    OutcomeResolutions.appendNote(stream, offset, denial);
+    OutcomeResolutions.finishManualResolution(stream, offset, obligation.getProvider());
+  }
 
   static void applyEvidence(
       StreamWriter stream, long offset, OpenObligation obligation, Evidence evidence) {

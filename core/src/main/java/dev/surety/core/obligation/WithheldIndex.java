@@ -3,6 +3,7 @@ package dev.surety.core.obligation;
 import dev.surety.core.effect.EffectRules;
 import dev.surety.core.restore.RestorePolicy;
 import dev.surety.core.state.PartitionState;
+import dev.surety.core.state.StreamKeys;
 import dev.surety.core.state.StreamWriter;
 import dev.surety.core.state.Table;
 import dev.surety.core.store.Key;
@@ -35,9 +36,28 @@ public final class WithheldIndex {
     }
   }
 
+  /** Unlists the obligation at {@code offset}. If it is denied, that becomes a final finding. */
+  public static void dismissObligation(StreamWriter stream, long offset) {
+    if (awaitsResubmit(stream, offset)) {
+      OutcomeResolutions.reportDenial(stream, offset);
+    }
+    removeObligation(stream, offset);
+  }
+
+  /** Whether the obligation at {@code offset} is listed as denied. */
+  public static boolean awaitsResubmit(StreamWriter stream, long offset) {
+    return isListed(stream.state, stream.keys, offset)
+        && stream.state.getRestorePolicy().isDenied(getRecorded(stream, offset));
+  }
+
+  public static boolean isListed(PartitionState state, StreamKeys keys, long offset) {
+    return state.getRestorePolicy().lossyCount() > 0
+        && state.store.get(keys.createKey(Table.WITHHELD, offset), OffsetValue.parser()) != null;
+  }
+
   /** Does nothing unless the obligation at {@code offset} is listed. */
   public static void removeObligation(StreamWriter stream, long offset) {
-    if (!isListed(stream, offset)) {
+    if (!isListed(stream.state, stream.keys, offset)) {
       return;
     }
     ObligationRecorded recorded = getRecorded(stream, offset);
@@ -70,10 +90,9 @@ public final class WithheldIndex {
           createKey(stream, recorded.getProcessorId(), supersedeKey),
           OffsetValue.newBuilder().setOffset(offset).build());
     }
-    recordFinding(stream, offset, outcome);
   }
 
-  /** Must follow the outcome or note with {@code finding}. */
+  /** Must follow the note with {@code finding}. */
   static void recordFinding(StreamWriter stream, long offset, Outcome finding) {
     if (finding.getKind() == OutcomeKind.OUTCOME_KIND_FULFILLED) {
       removeObligation(stream, offset);
@@ -89,7 +108,7 @@ public final class WithheldIndex {
     int recoveryCount = stream.state.getConfiguration().getRecoveryCount();
     ObligationRecorded denied =
         changeMark(stream, offset, mark -> mark.setDenialRecoveryCount(recoveryCount));
-    if (isListed(stream, offset)) {
+    if (isListed(stream.state, stream.keys, offset)) {
       addCount(stream, record.getObligationRecorded(), -1);
       addCount(stream, denied, 1);
     }
@@ -115,11 +134,6 @@ public final class WithheldIndex {
       stream.store.delete(key);
       changeMark(stream, holder.getOffset(), mark -> mark.setWithdrawalCause(cause));
     }
-  }
-
-  private static boolean isListed(StreamWriter stream, long offset) {
-    return stream.store.get(stream.keys.createKey(Table.WITHHELD, offset), OffsetValue.parser())
-        != null;
   }
 
   private static void addCount(StreamWriter stream, ObligationRecorded recorded, int delta) {

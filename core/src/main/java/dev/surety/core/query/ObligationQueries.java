@@ -3,6 +3,7 @@ package dev.surety.core.query;
 import com.google.protobuf.ByteString;
 import dev.surety.core.effect.EffectRules;
 import dev.surety.core.obligation.OutcomeResolutions;
+import dev.surety.core.obligation.WithheldIndex;
 import dev.surety.core.reconcile.Reconciler;
 import dev.surety.core.rerun.RerunRules;
 import dev.surety.core.state.PartitionState;
@@ -199,7 +200,9 @@ final class ObligationQueries {
       return view.setRequiresDenial(requiresDenial)
           .setSettled(settled.getObligationSettled())
           .setNeedsAttention(
-              !isFinal && OutcomeResolutions.requiresManualResolution(state, keys, offset))
+              !isFinal
+                  && (OutcomeResolutions.requiresManualResolution(state, keys, offset)
+                      || WithheldIndex.isListed(state, keys, offset)))
           .setAcceptsFinding(
               requiresDenial
                   || (!isFinal && OutcomeResolutions.acceptsFinding(state, keys, offset)))

@@ -123,7 +123,9 @@ final class WithheldScanner {
     BulkItem.Builder item =
         page.addItemsBuilder().setStream(stream).setOffset(offset).setObligationOffset(offset);
     item.setRefusal(
-        resubmits ? findResubmitRefusal(stream, offset, recorded) : findResolveRefusal(recorded));
+        resubmits
+            ? findResubmitRefusal(stream, offset, recorded)
+            : findResolveRefusal(stream, recorded));
     if (item.getRefusal().isEmpty()) {
       OperatorRequest.Builder decision = OperatorRequest.newBuilder();
       onDecision.accept(
@@ -135,7 +137,12 @@ final class WithheldScanner {
     }
   }
 
-  private String findResolveRefusal(ObligationRecorded recorded) {
+  /** Findings, lookups and timers withhold more work, which the operator has not compared. */
+  private String findResolveRefusal(String stream, ObligationRecorded recorded) {
+    StreamRecord outcome = state.getRecord(new StreamKeys(stream), recorded.getSettledOffset());
+    if (request.hasListedAtMs() && outcome.getTimeMs() >= request.getListedAtMs()) {
+      return "not_listed";
+    }
     Contract contract = state.getCurrentProvider(recorded.getRequest().getProvider()).getContract();
     return OutcomeResolutions.deniesEffect(request.getFinding())
             && state.getRestorePolicy().getRemainingLapseMs(contract, context.getTimeRange()) > 0

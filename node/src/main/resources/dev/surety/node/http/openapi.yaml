@@ -38,7 +38,7 @@ components:
                     stream: {type: string}
                     offset: {type: integer}
                     obligation_id: {type: [string, "null"]}
-                    refusal: {enum: [too_late, already_withdrawn, changed, needs_reason, not_allowed, open, fulfilled, unproven, superseded, followed_up, replaced, already_rerun, undeclared_timer, newer_timer, predates_upgrade, predates_restore, may_precede_registration, too_early, overdue, withdrawn, unknown_provider, null]}
+                    refusal: {enum: [too_late, already_withdrawn, changed, needs_reason, not_allowed, open, fulfilled, unproven, superseded, followed_up, replaced, already_rerun, undeclared_timer, newer_timer, predates_upgrade, predates_restore, may_precede_registration, too_early, not_listed, overdue, withdrawn, unknown_provider, null]}
               next_page_token: {type: [string, "null"]}
     TimerPage:
       description: The timers of one page. Repeat the request with next_page_token until that is null
@@ -286,7 +286,7 @@ components:
         operator: {type: string}
         notes: {type: array, items: {$ref: "#/components/schemas/Note"}}
         finding: {oneOf: [{$ref: "#/components/schemas/Note"}, {type: "null"}], description: The last note that resolved an unknown outcome or corrected an operator}
-        needs_attention: {type: boolean, description: It is listed under outcome_unknown}
+        needs_attention: {type: boolean, description: "It is listed under outcome_unknown, withheld or denied, so it can be dismissed"}
         entry: {enum: [outcome, finding], description: Only in the outcome feed. A finding repeats the obligation}
         accepts_finding: {type: boolean, description: It is settled and resolving it adds a note}
         withheld: {type: boolean, description: "It predates a recovery that lost history, so it was not sent since, and its copy keeps its key"}
@@ -773,7 +773,7 @@ paths:
     post: {operationId: cancelObligation, summary: Withdraw an obligation. 409 if that is too late, x-scope: admin, requestBody: &comment {$ref: "#/components/requestBodies/Comment"}, responses: *obligationResponses}
   /v1/obligations/{obligation}/dismiss:
     parameters: *obligation
-    post: {operationId: dismissObligation, summary: Take an unknown outcome off the list without a finding, x-scope: admin, requestBody: *comment, responses: *obligationResponses}
+    post: {operationId: dismissObligation, summary: Take an unknown outcome or a denied obligation off the list, x-scope: admin, requestBody: *comment, responses: *obligationResponses}
   /v1/obligations/{obligation}/repin:
     parameters: *obligation
     post: {operationId: repinObligation, summary: Let a pinned obligation use its provider's current settings, x-scope: admin, requestBody: *comment, responses: *obligationResponses}
@@ -805,7 +805,8 @@ paths:
       operationId: resolveWithheld
       summary: Record one finding for the selected withheld obligations that have none since the recovery
       x-scope: admin
-      parameters: &withheldSelection
+      parameters:
+        - {name: listed_at, in: query, required: true, description: When the checked listing began. What was withheld later is refused as not_listed, schema: {type: string}}
         - {$ref: "#/components/parameters/provider_filter"}
         - {$ref: "#/components/parameters/processor_filter"}
         - {$ref: "#/components/parameters/since"}
@@ -822,7 +823,16 @@ paths:
       operationId: resubmitWithheld
       summary: Resubmit the selected withheld obligations that are denied, each under its own key
       x-scope: admin
-      parameters: *withheldSelection
+      parameters:
+        - {$ref: "#/components/parameters/provider_filter"}
+        - {$ref: "#/components/parameters/processor_filter"}
+        - {$ref: "#/components/parameters/since"}
+        - {$ref: "#/components/parameters/until"}
+        - {$ref: "#/components/parameters/prefix"}
+        - {$ref: "#/components/parameters/stream_filter"}
+        - {$ref: "#/components/parameters/dry_run"}
+        - {$ref: "#/components/parameters/limit"}
+        - {$ref: "#/components/parameters/page_token"}
       requestBody: {$ref: "#/components/requestBodies/Comment"}
       responses: {"200": {$ref: "#/components/responses/BulkPage"}, default: *problem}
   /v1/recovery/confirm-timers:

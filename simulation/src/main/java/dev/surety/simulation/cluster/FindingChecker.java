@@ -11,8 +11,10 @@ import dev.surety.protocol.OutcomeChunkOrBuilder;
 import dev.surety.protocol.StreamRecord;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Checks that each change of what is known about an effect is reported exactly once. */
 final class FindingChecker {
@@ -27,6 +29,8 @@ final class FindingChecker {
   static void checkStream(String stream, List<StreamRecord> records, OutcomeLog log) {
     Map<Long, Knowledge> knowledge = new HashMap<>();
     List<Long> reportedOffsets = new ArrayList<>();
+    // Processors get the denial of a withheld obligation with its dismissal.
+    Set<Long> deferredOffsets = new HashSet<>();
     for (StreamRecord record : records) {
       ObligationNote note = record.getObligationNote();
       if (record.hasObligationSettled()) {
@@ -36,7 +40,15 @@ final class FindingChecker {
       } else if (record.hasObligationNote()) {
         Knowledge found = classifyOutcome(note.getFinding());
         boolean isChange = knowledge.put(note.getObligationOffset(), found) != found;
-        if (note.getKind() != NoteKind.NOTE_KIND_UNSPECIFIED) {
+        if (note.getKind() == NoteKind.NOTE_KIND_DENIAL) {
+          deferredOffsets.add(note.getObligationOffset());
+        }
+        if (!isChange && note.getKind() == NoteKind.NOTE_KIND_RESOLUTION) {
+          require(
+              found == Knowledge.NO_EFFECT && deferredOffsets.remove(note.getObligationOffset()),
+              "a resolution is repeated",
+              note);
+        } else if (note.getKind() != NoteKind.NOTE_KIND_UNSPECIFIED) {
           require(
               isChange == (note.getKind() != NoteKind.NOTE_KIND_CONFIRMATION),
               "wrong kind of note",

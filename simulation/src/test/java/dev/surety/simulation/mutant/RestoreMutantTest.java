@@ -57,6 +57,20 @@ class RestoreMutantTest extends MutantTest {
             "getDenialRecoveryCount() > 0",
             Detector.runTest("core.RestoreDecisionTest#secondRestoreVoidsADenial")),
         new Mutant(
+            "PROCESSOR_COMPENSATES_BEFORE_THE_RESUBMIT",
+            "core.obligation.OutcomeResolutions",
+            "note.setKind(NoteKind.NOTE_KIND_DENIAL);",
+            "",
+            Detector.runTest(
+                "core.RestoreDecisionTest#processorDoesNotCompensateForWorkThatIsResubmitted")),
+        new Mutant(
+            "BULK_DENIAL_COVERS_UNLISTED_WORK",
+            "core.query.WithheldScanner",
+            "request.hasListedAtMs()",
+            "false",
+            Detector.runTest(
+                "core.RestoreDecisionTest#bulkDenialLeavesOutWorkThatWasWithheldAfterTheListing")),
+        new Mutant(
             "COPY_GETS_A_NEW_KEY",
             "core.apply.OperatorApplier",
             "original.getRestoreMark().getWithheld()",

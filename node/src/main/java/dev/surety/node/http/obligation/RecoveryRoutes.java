@@ -18,9 +18,13 @@ import dev.surety.protocol.ClusterConfiguration;
 import dev.surety.protocol.Rule;
 import dev.surety.protocol.Selector;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Resolves, resubmits and confirms in bulk what a recovery has withheld. */
 public final class RecoveryRoutes {
+  private static final List<String> COMMON_PARAMETERS =
+      List.of("processor", "since", "until", "prefix", "stream", "dry_run", "limit", "page_token");
+
   private final ApiContext api;
 
   public RecoveryRoutes(ApiContext api) {
@@ -31,25 +35,21 @@ public final class RecoveryRoutes {
     List<String> comment = List.of("comment");
     return List.of(
         createRoute(
-            "resolve", BulkAction.BULK_ACTION_RESOLVE, "provider", ObligationRoutes.FINDING_FIELDS),
-        createRoute("resubmit", BulkAction.BULK_ACTION_RESUBMIT, "provider", comment),
+            "resolve",
+            BulkAction.BULK_ACTION_RESOLVE,
+            List.of("provider", "listed_at"),
+            ObligationRoutes.FINDING_FIELDS),
+        createRoute("resubmit", BulkAction.BULK_ACTION_RESUBMIT, List.of("provider"), comment),
         createRoute(
-            "confirm-timers", BulkAction.BULK_ACTION_CONFIRM_TIMERS, "timer_name", comment));
+            "confirm-timers",
+            BulkAction.BULK_ACTION_CONFIRM_TIMERS,
+            List.of("timer_name"),
+            comment));
   }
 
   private Route createRoute(
-      String name, BulkAction action, String filter, List<String> bodyFields) {
-    List<String> query =
-        List.of(
-            filter,
-            "processor",
-            "since",
-            "until",
-            "prefix",
-            "stream",
-            "dry_run",
-            "limit",
-            "page_token");
+      String name, BulkAction action, List<String> parameters, List<String> bodyFields) {
+    List<String> query = Stream.concat(parameters.stream(), COMMON_PARAMETERS.stream()).toList();
     return Route.post(
         "/v1/recovery/" + name,
         Access.ADMIN,
@@ -91,6 +91,11 @@ public final class RecoveryRoutes {
       if (request.getFinding().getCause() == Cause.CAUSE_OUTCOME_UNKNOWN) {
         throw Refusals.createUnexpected("reason", "declined or invalid", "outcome_unknown");
       }
+      if (exchange.getParameter("listed_at").isEmpty()) {
+        throw new ApiException(
+            400, "listed_at: is required. Give the time at which you listed the withheld work");
+      }
+      request.setListedAtMs(QueryParameters.parseTimeMs(exchange, "listed_at", 0));
     }
     String query = request.toString();
     request
