@@ -60,6 +60,29 @@ def retry_on_finding(test):
     test.check_history()
 
 
+def confirm_timers(test):
+    """The lost history fires two timers in a row. Others are due only after the restore."""
+    test.kinds = ["timers", "late"]
+    test.start()
+    test.start_load()
+    time.sleep(4)
+    test.stop_load()
+    test.cluster.terminate_nodes(test.numbers)
+    test.cluster.back_up_nodes(test.numbers)
+    test.start()
+    time.sleep(20)
+    test.cluster.kill_nodes(test.numbers)
+    stop_time = datetime.datetime.now(datetime.timezone.utc).isoformat()
+    test.cluster.restore_nodes(test.numbers)
+    test.start()
+    test.resume_providers()
+    test.wait_until_idle()
+    test.run_cli("recovery", "confirm-timers", "--since", stop_time)
+    time.sleep(25)
+    test.settle_withheld()
+    test.check_history()
+
+
 def restore_release(test, release, restores_before_upgrade=""):
     test.launcher = release
     test.start()

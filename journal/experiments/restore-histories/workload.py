@@ -22,11 +22,13 @@ CONTRACTS = {
 }
 STREAMS = [f"project-{index}" for index in range(24)]
 SOURCE = """
-@ProcessorSpec(id = "work", start = StartPosition.EARLIEST, /*TIMERS*/
+@ProcessorSpec(id = "work", start = StartPosition.EARLIEST,
     eventTypes = {"work.requested", "work.emitted", Outcome.EVENT_TYPE, "surety.obligation.note"})
 public class WorkProcessor implements Processor {
   public void process(Event event, ProcessorContext context) {
-    if (event.timer().isPresent()) {
+    if (event.timer().isPresent() && event.timer().get().name().endsWith(">")) {
+      context.setTimer(event.timer().get().name().replace(">", ""), event.time().plusSeconds(8));
+    } else if (event.timer().isPresent()) {
       record(context, event.timer().get().name().substring(5), null);
     } else if (event.type().startsWith("surety.")) {
       var data = event.data();
@@ -44,6 +46,8 @@ public class WorkProcessor implements Processor {
       String work = data.get("work").asText();
       switch (event.type().equals("work.emitted") ? "" : data.path("kind").asText()) {
         case "timer" -> context.setTimer("work/" + work, event.time().plusMillis(data.get("delay_ms").asLong()));
+        case "timers" -> context.setTimer("work/" + work + ">", event.time().plusSeconds(8));
+        case "late" -> context.setTimer("work/" + work, event.time().plusSeconds(50));
         case "emit" -> context.emitEvent("work.emitted", Map.of("work", work));
         default -> record(context, work, data);
       }

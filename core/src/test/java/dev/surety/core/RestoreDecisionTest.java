@@ -450,6 +450,7 @@ class RestoreDecisionTest extends RestoreTestBase {
     assertThat(appliedSends).isEmpty();
     assertThat(fixture.getStatistics().getUnconfirmedTimerCount()).isOne();
 
+    selector.setTimerName("bill");
     assertThat(runAction(BULK_ACTION_CONFIRM_TIMERS)).containsExactly("");
     runWorker();
     assertThat(fixture.getStatistics().getUnconfirmedTimerCount()).isZero();
@@ -462,6 +463,28 @@ class RestoreDecisionTest extends RestoreTestBase {
     withholdEvents();
     runMinutes(2);
     assertThat(appliedSends).hasSize(2);
+  }
+
+  /** The lost history fired both timers. After the restore, the second is due much later. */
+  @Test
+  void confirmationByDueTimeLeavesOutATimerThatALateTimerHasSet() {
+    startTimerChain();
+    resumeProvider();
+    runMinutes(3);
+    assertThat(appliedSends).hasSize(1);
+    long stopTimeMs = fixture.getWallMs();
+
+    startTimerChain();
+    fixture.partition.stopLeading();
+    fixture.advanceTime(Duration.ofMillis(stopTimeMs - fixture.getWallMs()));
+    recordRestore();
+    resumeProvider();
+    selector.setSinceMs(stopTimeMs);
+    List<String> refusals = runAction(BULK_ACTION_CONFIRM_TIMERS);
+    runMinutes(2);
+
+    assertThat(appliedSends).hasSize(1);
+    assertThat(refusals).containsExactly("rescheduled");
   }
 
   @Test
@@ -506,6 +529,23 @@ class RestoreDecisionTest extends RestoreTestBase {
 
   private PartitionResponse dismissObligation(long offset) {
     return fixture.operate(STREAM, OperatorRequest.newBuilder().setDismissOffset(offset));
+  }
+
+  /** An order sets the timer "remind", which sets "bill", which records a charge. */
+  private void startTimerChain() {
+    startHistory(KEYS_ONLY);
+    code =
+        (event, output) -> {
+          if (event.getData().toStringUtf8().contains("bill")) {
+            output.addObligations(createObligation("charge"));
+          } else {
+            output.addTimerChanges(
+                TimerChange.newBuilder()
+                    .setName(event.getType().equals("order") ? "remind" : "bill")
+                    .setDueAtMs(fixture.getWallMs() + 50_000));
+          }
+        };
+    processEvents("order1");
   }
 
   private void runMinutes(int count) {

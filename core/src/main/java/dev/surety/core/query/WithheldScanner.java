@@ -5,6 +5,7 @@ import com.google.protobuf.Parser;
 import dev.surety.core.leader.LeaderContext;
 import dev.surety.core.leader.UnconfirmedTimers;
 import dev.surety.core.obligation.OutcomeResolutions;
+import dev.surety.core.record.RecordEvents;
 import dev.surety.core.rerun.ResubmitRules;
 import dev.surety.core.restore.RestorePolicy;
 import dev.surety.core.state.PartitionState;
@@ -101,12 +102,30 @@ final class WithheldScanner {
             .setDueAtMs(entry.value().getDueAtMs())
             .build();
     readBytes += entry.value().getSerializedSize();
-    if (UnconfirmedTimers.isUnconfirmed(state, entry)
-        && Selectors.matchesTimer(request.getSelector(), stream, timer)) {
-      onDecision.accept(
-          page.addItemsBuilder().setStream(stream).setTimer(timer),
-          OperatorRequest.newBuilder().setConfirmTimer(timer));
+    if (!UnconfirmedTimers.isUnconfirmed(state, entry)
+        || !Selectors.matchesTimer(request.getSelector(), stream, timer)) {
+      return;
     }
+    BulkItem.Builder item = page.addItemsBuilder().setStream(stream).setTimer(timer);
+    if (request.getSelector().getTimerName().isEmpty() && isRescheduled(stream, entry.value())) {
+      item.setRefusal("rescheduled");
+    } else {
+      onDecision.accept(item, OperatorRequest.newBuilder().setConfirmTimer(timer));
+    }
+  }
+
+  /**
+   * Whether the event that set {@code timer} is dated after the recovery. The lost history may have
+   * had that event earlier, so the due time does not show that the timer has not fired there.
+   */
+  private boolean isRescheduled(String stream, PendingTimer timer) {
+    if (!timer.hasOrigin()) {
+      return false;
+    }
+    StreamRecord source =
+        state.getRecord(new StreamKeys(stream), timer.getOrigin().getSourceOffset());
+    readBytes += source.getSerializedSize();
+    return RecordEvents.getTimeMs(source) >= state.getRestorePolicy().recoveredAtMs();
   }
 
   private void visitObligation(Key key) {

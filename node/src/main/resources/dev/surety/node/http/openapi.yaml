@@ -38,7 +38,7 @@ components:
                     stream: {type: string}
                     offset: {type: integer}
                     obligation_id: {type: [string, "null"]}
-                    refusal: {enum: [too_late, already_withdrawn, changed, needs_reason, not_allowed, open, fulfilled, unproven, superseded, followed_up, replaced, already_rerun, undeclared_timer, newer_timer, predates_upgrade, predates_restore, may_precede_registration, too_early, not_listed, overdue, withdrawn, unknown_provider, null]}
+                    refusal: {enum: [too_late, already_withdrawn, changed, needs_reason, not_allowed, open, fulfilled, unproven, superseded, followed_up, replaced, already_rerun, undeclared_timer, newer_timer, predates_upgrade, predates_restore, may_precede_registration, too_early, not_listed, rescheduled, overdue, withdrawn, unknown_provider, null]}
               next_page_token: {type: [string, "null"]}
     TimerPage:
       description: The timers of one page. Repeat the request with next_page_token until that is null

@@ -71,6 +71,13 @@ class RestoreMutantTest extends MutantTest {
             Detector.runTest(
                 "core.RestoreDecisionTest#bulkDenialLeavesOutWorkThatWasWithheldAfterTheListing")),
         new Mutant(
+            "DUE_TIME_CONFIRMS_A_RESCHEDULED_TIMER",
+            "core.query.WithheldScanner",
+            "isRescheduled(stream, entry.value())",
+            "false",
+            Detector.runTest(
+                "core.RestoreDecisionTest#confirmationByDueTimeLeavesOutATimerThatALateTimerHasSet")),
+        new Mutant(
             "COPY_GETS_A_NEW_KEY",
             "core.apply.OperatorApplier",
             "original.getRestoreMark().getWithheld()",
