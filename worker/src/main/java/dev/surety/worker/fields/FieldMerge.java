@@ -12,7 +12,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -171,7 +170,7 @@ final class FieldMerge {
     if (known != null && known.isClassInstance()) {
       removedObjects.add(new RemovedObject(known, location, owner));
     } else if (known != null) {
-      visitChildren(known, location, (child, at) -> recordReplacement(child, null, at, owner));
+      known.visitChildren(location, (child, at) -> recordReplacement(child, null, at, owner));
     }
     if (written != null && written.isClassInstance()) {
       addedObjects.put(written, owner);
@@ -230,7 +229,7 @@ final class FieldMerge {
     List<ValueNode> moved = successors.takeSameObjects(known);
     moved.forEach(written -> mergeObject(known, written, location, null));
     if (moved.isEmpty()) {
-      visitChildren(known, location, (child, at) -> pairMovedObjects(child, at, successors));
+      known.visitChildren(location, (child, at) -> pairMovedObjects(child, at, successors));
     }
   }
 
@@ -257,7 +256,7 @@ final class FieldMerge {
               field.createFailure(
                   "the event removes its object and adds one of that class", remedies));
     }
-    visitChildren(known, location, (child, at) -> checkRemoval(child, at, outermost, successors));
+    known.visitChildren(location, (child, at) -> checkRemoval(child, at, outermost, successors));
   }
 
   private static void refuseLostElement(ValueNode lost, Location location) {
@@ -266,7 +265,7 @@ final class FieldMerge {
         location,
         field ->
             field.createFailure("reading the collection changes or merges its elements", Map.of()));
-    visitChildren(lost, location, FieldMerge::refuseLostElement);
+    lost.visitChildren(location, FieldMerge::refuseLostElement);
   }
 
   private static void refuseUnknownFields(
@@ -277,14 +276,6 @@ final class FieldMerge {
         throw createFailure.apply(field);
       }
     }
-  }
-
-  private static void visitChildren(
-      ValueNode node, Location location, BiConsumer<ValueNode, Location> visitor) {
-    node.members.forEach(
-        (name, member) -> visitor.accept(member, location.enterMember(node, name)));
-    node.elements.forEach(element -> visitor.accept(element, location.enterElement()));
-    node.lostElements.forEach(element -> visitor.accept(element, location.enterElement()));
   }
 
   private static Set<String> listMemberNames(ValueNode known, ValueNode written) {

@@ -8,7 +8,6 @@ import dev.surety.protocol.ProcessorDefinition;
 import dev.surety.protocol.StateEntry;
 import dev.surety.sdk.StateKey;
 import dev.surety.sdk.json.StateCodec;
-import java.lang.reflect.Type;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -24,9 +23,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class UnknownFields {
   /**
-   * @param known null if {@code type} has every stored field
+   * @param known null if the type of {@code key} has every stored field
    */
-  private record Read(Type type, @Nullable ValueNode known) {}
+  private record Read(StateKey<?> key, @Nullable ValueNode known) {}
 
   /**
    * @param written null for a removal, and unless the event had read an unknown field before
@@ -121,13 +120,20 @@ public final class UnknownFields {
       }
     }
     merge.finishMerge();
+    var readObjects = new ReadObjects();
+    for (Read read : reads.values()) {
+      if (read.known != null) {
+        readObjects.addValue(read.known, createRoot(read.key));
+      }
+    }
     Map<String, ByteString> merged = new HashMap<>();
     writtenNodes.forEach(
         (name, written) -> {
+          StateKey<?> key = requireNonNull(writes.get(name)).key;
+          readObjects.copyFields(written, createRoot(key));
           Location keptField = written.findKeptField();
           if (keptField != null) {
-            merged.put(
-                name, encodeMergedValue(requireNonNull(writes.get(name)).key, written, keptField));
+            merged.put(name, encodeMergedValue(key, written, keptField));
           }
         });
     return merged;
@@ -139,7 +145,7 @@ public final class UnknownFields {
     }
     Read previous = findRead(key);
     if (previous == null || known == null) {
-      reads.put(key.name(), new Read(key.type(), known));
+      reads.put(key.name(), new Read(key, known));
     } else if (previous.known != null) {
       linkCopies(previous.known, known);
     }
@@ -149,6 +155,9 @@ public final class UnknownFields {
       Map<String, StateEntry> changes, Function<String, @Nullable StateEntry> findStoredEntry) {
     if (writes.isEmpty() || !setsAnyValue(changes)) {
       return false;
+    }
+    if (originals != null) {
+      return true; // A changed value can contain objects of one that was only read.
     }
     for (Write write : writes.values()) {
       StateEntry change = changes.get(write.key.name());
@@ -175,7 +184,7 @@ public final class UnknownFields {
   /** Returns the read that shows which stored fields the writing {@code key} lacks, or null. */
   private @Nullable Read findRead(StateKey<?> key) {
     Read read = reads.get(key.name());
-    return read != null && (isMigration || read.type.equals(key.type())) ? read : null;
+    return read != null && (isMigration || read.key.type().equals(key.type())) ? read : null;
   }
 
   private boolean lacksStoredField(StateKey<?> key, StateEntry entry) {

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -120,6 +121,13 @@ final class ValueNode {
 
   Collection<ValueNode> getChildren() {
     return json.isArray() ? elements : members.values();
+  }
+
+  /** Includes {@link #lostElements}. */
+  void visitChildren(Location location, BiConsumer<ValueNode, Location> visitor) {
+    members.forEach((name, member) -> visitor.accept(member, location.enterMember(this, name)));
+    elements.forEach(element -> visitor.accept(element, location.enterElement()));
+    lostElements.forEach(element -> visitor.accept(element, location.enterElement()));
   }
 
   boolean containsUnknownFields() {

@@ -298,6 +298,29 @@ class UnknownFieldsTest {
   }
 
   @Test
+  void keepsTheFieldsOfAnInstanceThatIsAlsoSetAtAnotherPosition() {
+    StateKey<Item> previous = StateKey.of("previous", Item.class);
+    StateKey<Cart> archive = StateKey.of("archive", Cart.class);
+    storeJson("k", "[" + A + "]");
+    storeJson("previous", "{'id':'b','count':1,'x':null}");
+
+    String error =
+        runEvent(
+            context -> {
+              List<Item> items = context.get(LIST).orElseThrow();
+              context.set(previous, items.getFirst());
+              context.set(archive, new Cart(items));
+              context.set(archive.forId("1").withRemovedFields("items[].x"), new Cart(items));
+            });
+
+    assertThat(error).isEmpty();
+    assertThat(getJson("previous")).isEqualTo(A);
+    assertThat(getJson("archive")).isEqualTo("{'items':[" + A + "]}");
+    assertThat(getJson("archive/1")).isEqualTo("{'items':[{'id':'a','count':1}]}");
+    assertUpdate(LIST, old -> List.of(old.getFirst(), old.getFirst()), "[" + A + "," + A + "]");
+  }
+
+  @Test
   void removesOneKeyAndAddsAnotherIfTheKeyIsTheIdentity() {
     UnaryOperator<Map<String, Item>> slide =
         old -> Map.of("2", new Item("b", 2), "3", new Item("a", 1));
