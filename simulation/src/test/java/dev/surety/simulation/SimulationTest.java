@@ -90,7 +90,7 @@ class SimulationTest {
    * the upgrade.
    */
   @ParameterizedTest
-  @ValueSource(longs = {3207, 7290, 8802, 9189, 17226, 18327})
+  @ValueSource(longs = {3207, 7290, 8802, 9189, 17226, 18327, 21384})
   void parksExactlyTheStreamsThatTheRunningCodeCannotContinue(long seed) {
     assertThat(SimulatedCluster.runSeed(seed).counts()).isNotEmpty();
   }

@@ -86,12 +86,12 @@ final class HostPlanner {
         best = plan.step().compareTo(best.step()) < 0 ? plan : best;
       }
     }
-    return deferOnStandby(best);
+    return deferUnlessRegistered(best);
   }
 
   /** Returns the plan for a {@code blocker} that a delivery has found at the cursor. */
   Plan planBlockedEvent(Build build, FailureReason blocker) {
-    return deferOnStandby(planPark(build, blocker));
+    return deferUnlessRegistered(planPark(build, blocker));
   }
 
   /** Reads up to the first event of {@code build}. */
@@ -100,12 +100,18 @@ final class HostPlanner {
   }
 
   /**
-   * A standby would void the tries or the rebuild of the registered version while that restarts.
+   * A higher version can connect before its registration arrives, which may end the cause of a
+   * park. A standby would void the tries or the rebuild of the registered version while that
+   * restarts.
    */
-  private Plan deferOnStandby(Plan plan) {
+  private Plan deferUnlessRegistered(Plan plan) {
     int version = plan.build().getVersion();
     ProcessorFailure failure = checkpoint.getFailure();
-    if (version >= state.getProcessor(queue.processorId).getVersion()
+    int registeredVersion = state.getProcessor(queue.processorId).getVersion();
+    if (version > registeredVersion && plan.step() == Step.PARK) {
+      return new Plan(Step.DEFER, plan.build());
+    }
+    if (version >= registeredVersion
         || (plan.step().needsCredit()
             && !StateRebuilds.isUnfinished(checkpoint)
             && failure.getProcessorVersion() <= version)) {
