@@ -49,3 +49,20 @@ None of these was built or measured.
 - Code that sets timers without `timerNames` parks them at its next deploy, until it declares them or an operator delivers them.
 - After two builds of one version have run a stream, a rerun that changes the state parks the next deploy, even if that is plainly newer.
 - While several builds are active, the leader reads the record at a host's cursor once more, to choose among them.
+
+## What the simulation found
+
+It deploys builds with random fields, timers, versions and declarations, and a seventh of its seeds raise the feature version under faults.
+The first version of the code passed its unit tests, and had each of these faults.
+
+| Seed | Fault | Change |
+|---|---|---|
+| 420, 762 | A rerun or retry had only requested a rebuild, and code without `REBUILD` took over. The one way on was an undeclared rebuild of an intact state | `skip` cancels such a rebuild, and `retry` is refused |
+| 3207, 21384 | A worker reached a partition before its registration, and parked a stream under the old declaration. The first fix covered only migrations | No park until the version is registered |
+| 7290 | A stream that no code had run counted as having a higher state | Epoch 0 fits any state version |
+| 8802 | A new build took a timer of 0.3.0 while the record of the upgrade's builds was in flight | Deliveries wait for that record |
+| 9189 | A rebuild ran into new events in its last commit, so a reproduced state counted as changed | A compared rebuild stops at its end |
+| 17226 | An idle stream kept a failure after its rebuild was no longer due | Only a stream with events records it |
+| 18327 | A partition missed a version and its rollback. An event of that version's type, appended while no code ran, was passed over. By reading, 0.3.0 does the same: its simulation never gave partitions the list of rolled-back versions | The absence is handed over, so the stream parks |
+
+Seeds 1491, 12162, 14451 and 20625 were faults of the simulated operator or of the model.
