@@ -1,4 +1,6 @@
 """Usage, in a distribution's directory: scenarios.py SCENARIO [ARGUMENT...]. A release is the path of its launcher."""
+import contextlib
+import http.client
 import sys
 import time
 
@@ -81,6 +83,61 @@ def confirm_timers(test):
     time.sleep(25)
     test.settle_withheld()
     test.check_history()
+
+
+def read_tail(test, last_id, record_count):
+    """Returns the status, and the ids of record_count records."""
+    connection = http.client.HTTPConnection("127.0.0.1", support.API_PORT, timeout=10)
+    headers = {"Authorization": f"Bearer {test.cluster.token}", "Accept": "text/event-stream"}
+    connection.request("GET", "/v1/streams/tail/events?from=0", None, headers | ({"Last-Event-ID": last_id} if last_id else {}))
+    with contextlib.closing(connection):
+        response, ids = connection.getresponse(), []
+        while response.status == 200 and len(ids) < record_count:
+            if (line := response.readline().decode()).startswith("id:"):
+                ids.append(line[3:].strip())
+        return response.status, ids
+
+
+def resume_tails_and_change_files(test):
+    def append_events(*ids):
+        test.cluster.append_events("tail", [{"id": each, "type": "note"} for each in ids])
+
+    def restart():
+        test.cluster.terminate_nodes(test.numbers)
+        test.start()
+
+    def export_providers():
+        return test.cluster.run_command("providers", "export").stdout
+
+    test.start()
+    append_events("first")
+    test.run_cli("providers", "set-account", "keyed", "acme", "{rate_limit: 7/s}")
+    test.run_cli("providers", "limit", "keyless", "--rate", "9/s")
+    test.cluster.terminate_nodes(test.numbers)
+    test.cluster.back_up_nodes(test.numbers)
+    test.providers["keyed"]["call_timeout"] = "13s"
+    test.start()
+    append_events("lost", "repeated")
+    ids = read_tail(test, None, 3)[1]
+    test.expect(read_tail(test, "0", 1) == (200, [ids[1]]), "a bare offset is refused before a recovery")
+    test.cluster.terminate_nodes(test.numbers)
+    test.cluster.restore_nodes(test.numbers)
+    test.start()
+    statuses = [read_tail(test, ids[2], 0)[0]]
+    append_events("other", "repeated", "last")
+    statuses += [read_tail(test, each, 0)[0] for each in (*ids, "0", "2-zz", "-1", "9" * 30)]
+    test.expect(statuses == [409, 200, 409, 409, 409, 400, 400, 400], f"tail statuses: {statuses}")
+    del test.providers["keyless-blind"]
+    restart()
+    exported = export_providers()
+    for text, expected in (("acme", True), ("13s", True), ("9/s", True), ("keyless-blind", False)):
+        test.expect((text in exported) == expected, f"{text} in the export: expected {expected}")
+    test.expect(len(test.list_paused()) == 2, f"paused: {test.list_paused()}")
+    (path := test.cluster.directory / "exported.yaml").write_text(exported)
+    test.run_cli("providers", "apply", "--dry-run", str(path))
+    test.run_cli("providers", "apply", str(path))
+    restart()
+    test.expect(export_providers() == exported, "the export has changed")
 
 
 def restore_release(test, release, restores_before_upgrade=""):

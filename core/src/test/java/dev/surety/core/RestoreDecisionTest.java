@@ -27,6 +27,7 @@ import dev.surety.protocol.PartitionResponse;
 import dev.surety.protocol.StreamRecord;
 import dev.surety.protocol.TimerChange;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -197,6 +198,25 @@ class RestoreDecisionTest extends RestoreTestBase {
     assertResubmitRequiresDenial(FIRST);
     resumeProvider();
     assertThat(appliedSends).hasSize(1);
+  }
+
+  /** With one key for both, a provider would answer the second step with the first one's reply. */
+  @Test
+  void followUpsOfDifferentFindingsInTwoRestoresOfOneBackupHaveDifferentKeys() {
+    List<String> keys = new ArrayList<>();
+    for (int index = 0; index < 2; index++) {
+      startHistory(KEYS_ONLY);
+      deployVersion(1, "order", NOTE_TYPE);
+      code = (event, output) -> output.addObligations(createObligation("step"));
+      withholdEvents("order1", "order2");
+      resolveObligation(
+          listOffsets(ObligationFilter.OBLIGATION_FILTER_WITHHELD).get(index), FULFILMENT);
+      runWorker();
+      long offset = listOffsets(ObligationFilter.OBLIGATION_FILTER_WITHHELD).get(1);
+      keys.add(getObligation(offset).getRecorded().getIdempotencyKey());
+    }
+
+    assertThat(keys).doesNotHaveDuplicates();
   }
 
   @Test

@@ -114,15 +114,22 @@ public final class RecordEvents {
               + record.getObligationSettled().getIdempotencyKey()
               + formatKeyReuse(record.getObligationSettled().getKeyReuseCount());
       case TIMER_FIRED -> "timer-" + record.getTimerFired().getEventId();
-      case OBLIGATION_NOTE ->
-          new ObligationId(stream, offset)
-              + "."
-              + (record.getObligationNote().hasRecordedRecoveryCount()
-                  ? record.getObligationNote().getRecordedRecoveryCount()
-                  : record.getRecoveryCount());
+      case OBLIGATION_NOTE -> new ObligationId(stream, offset) + "." + formatNoteSuffix(record);
       case PROCESSOR_PARKED, OPERATOR_ACTION, BODY_NOT_SET ->
           new ObligationId(stream, offset) + "." + record.getRecoveryCount();
     };
+  }
+
+  /** Two restores of one backup have the same recovery count, and can use the same offset. */
+  private static String formatNoteSuffix(StreamRecord record) {
+    ObligationNote note = record.getObligationNote();
+    return note.hasRecordedRecoveryCount()
+        ? note.getRecordedRecoveryCount()
+            + "-"
+            + note.getIdempotencyKey()
+            + "-"
+            + note.getFinding().getKindValue()
+        : Integer.toString(record.getRecoveryCount());
   }
 
   private static String formatKeyReuse(int keyReuseCount) {

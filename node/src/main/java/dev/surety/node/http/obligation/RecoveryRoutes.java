@@ -37,7 +37,7 @@ public final class RecoveryRoutes {
         createRoute(
             "resolve",
             BulkAction.BULK_ACTION_RESOLVE,
-            List.of("provider", "listed_at"),
+            List.of("listed_at", "provider"),
             ObligationRoutes.FINDING_FIELDS),
         createRoute("resubmit", BulkAction.BULK_ACTION_RESUBMIT, List.of("provider"), comment),
         createRoute(
