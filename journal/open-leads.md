@@ -7,11 +7,10 @@ Model testers named these. None is reproduced on real processes unless it says s
 | Area | Suspicion |
 |---|---|
 | Replication | RocksJava has no constant for the errors of a flush without a WAL, so the listener that vetoes automatic recovery throws before it runs, and prints a stack trace on a full disk. The stores still stop and reopen |
-| Restore | By reading: a backup without a secret's hash may let an already pinned keyless doubt proceed without a repin. The `settings_version` of an earlier repin bypasses `pinIfAmbiguous`. Very slow secret files may time out every page of a confirmation. If a leader fails between the first attempt of restored work and its evidence, a secret that is put back may [release it without a repin](bugs/old-secret-of-one-of-many-accounts-charges-twice.md) |
-| Restore | Withholding varies: 42 of 620, 279 of 407, 26 of 701 and 69 of 850 restored obligations ended as `outcome_unknown`, before the rules for shared keys and unfulfilled outcomes added more |
 | Effects | By reading: a pull request that 0.2.0 opened on the same branch at the time of a GitHub doubt keeps it open, because its marker has no branch |
 | Audit and chaos | [The long runs](audit.md#runs-22-to-24-on-oversubscribed-cores) failed on oversubscribed cores. All three scenarios and the four chaos seeds then passed with a higher priority. A starved mock is the likely but unproved cause of 10 wrong effects and 12 floods. The audit's mocks cannot tell how long a request waited in the kernel |
-| Restore | After a restore, the first resubmit of an earlier unknown Slack post ends as `outcome_unknown` again. One run of 0.3.0 logged a `RejectedExecutionException` |
+| Repin | `providers repin` moves every outdated doubt of an account, also those that began under a secret of another account. A [restore](withheld-work.md) no longer calls for it |
+| Restore | One run of 0.3.0 logged a `RejectedExecutionException` |
 | Effects | Two waits of an idle lane, of 10 s as `throttled` and of 15 s during faults, are not traced. |
 | Upgrade | A rerun before feature version 2 leaves the replaced outcome in the state until the next rebuild, as 0.2.0 does. That explains all 228 `wrong_state_in_call` of the mixed runs. A mixed run of vendor chaos reported 493 `CHANGED_REQUEST`, and only its samples were traced, to Stripe's changed confirmation body |
 | Disks | Full disks were simulated by refusing writes, so the last testers did not exercise the release of the reserve |
@@ -21,7 +20,6 @@ Model testers named these. None is reproduced on real processes unless it says s
 
 | Check | Gap |
 |---|---|
-| `RaceChecker` | It takes recovery counts and the mark of a stored timer from the product. Most billing steps do race, so only 1 of 60 seeds notices if all are withheld |
 | `BuildOrderChecker` | It accepts the order of [an open bug](bugs/late-record-reverses-two-builds.md), and simulated workers have exact clocks |
 | `history_check.py` | It wrongly objects to the park after a rolled-back rebuild and to `declined` after a keyless abort, and suspects events that an operator skipped |
 

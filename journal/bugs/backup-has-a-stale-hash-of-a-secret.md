@@ -1,4 +1,6 @@
-# A backup can have the hash of a secret that was already replaced (open)
+# A backup can have the hash of a secret that was already replaced
+
+This describes release 0.3.0. [Withholding all restored work](../withheld-work.md) has closed it, and its scripts are gone.
 
 - **Script:** `restore__backup_has_a_stale_hash_of_a_secret`. **Found by** the tester of the operator's tools (a model), by reading. Release 0.2.0 pins restored work to no secret at all.
 - **How it shows:** Secret A is replaced by B, of another account, and a backup precedes the leader's next periodic read, or the replacement itself. The lost history sends with B. At the restore A is back, and matches the backup's hash, so A's account gets the effect too.

@@ -1,4 +1,6 @@
-# One restore of five nodes counts as two or three recoveries (open)
+# One restore of five nodes counts as two or three recoveries
+
+This describes release 0.3.0. [Withholding all restored work](../withheld-work.md) has closed it, and its scripts are gone.
 
 - **Found by** the operator tester (a model), whose script expected follow-ups that lookups find to be `fulfilled`, as with three nodes.
 - **Cause:** Each group reports only its own voters' disks, so a group with a further node records another recovery. Release 0.2.0 does so too. One rule took the higher count for several forgotten histories.

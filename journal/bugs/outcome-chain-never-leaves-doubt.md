@@ -1,4 +1,6 @@
-# A chain of outcomes stops one key window after a restore (open; no fix is possible)
+# A chain of outcomes stops one key window after a restore
+
+This describes release 0.3.0. [Withholding all restored work](../withheld-work.md) has closed it, and its scripts are gone.
 
 - **Script:** `restore__outcome_chain_never_leaves_doubt`, which still fails
 - **Found by:** the tester of the restore fixes (a model)

@@ -1,4 +1,6 @@
-# A removed secret stalls the backlog of a later restore (open)
+# A removed secret stalls the backlog of a later restore
+
+This describes release 0.3.0. [Withholding all restored work](../withheld-work.md) has closed it, and its scripts are gone.
 
 - **Script:** `restore__removed_secret_stalls_backlog_after_repin`, which is expected to fail.
 - **Found by:** a tester of the operator's tools (a model). Release 0.2.0 passes, since it pins restored work to no secret.

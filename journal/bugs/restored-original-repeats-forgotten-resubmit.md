@@ -1,4 +1,6 @@
-# A restored original takes effect beside its forgotten copy (open; no fix is possible)
+# A restored original takes effect beside its forgotten copy
+
+This describes release 0.3.0. [Withholding all restored work](../withheld-work.md) has closed it, and its scripts are gone.
 
 - **Found by** a tester (a model), from reading. Reproduced on the virtual clock, not on real processes.
 - **How it shows:** The backup has an open obligation. It is rejected as `invalid`, an operator corrects the account and resubmits it, and the copy takes effect. After the restore the original succeeds too.

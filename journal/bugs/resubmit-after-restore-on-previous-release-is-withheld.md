@@ -1,5 +1,7 @@
 # A resubmit was withheld after a restore on 0.2.0
 
+This describes release 0.3.0. [Withholding all restored work](../withheld-work.md) has closed it, and its scripts are gone.
+
 - **Script:** `upgrade__resubmit_after_restore_on_previous_release_is_withheld`
 - **Found by:** the tester of the operator's tools (a model). It was a regression of [the second fix for forgotten reruns](resubmit-repeats-forgotten-rerun.md). No release had it.
 - **How it showed:** One restore on 0.2.0 left an `outcome_unknown`. After the upgrade, its resubmit ended as `outcome_unknown` without a call.

@@ -1,4 +1,6 @@
-# The resubmit of an `outcome_unknown` repeats a forgotten second copy (open)
+# The resubmit of an `outcome_unknown` repeats a forgotten second copy
+
+This describes release 0.3.0. [Withholding all restored work](../withheld-work.md) has closed it, and its scripts are gone.
 
 - **Script:** `restore__resubmit_of_unknown_outcome_repeats_forgotten_second_copy`
 - **Found by:** the tester of the operator's tools (a model). It is a regression of [the second fix for forgotten reruns](resubmit-repeats-forgotten-rerun.md): 0.2.0 charges once in this script.

@@ -1,5 +1,7 @@
 # What no restore can know
 
+This describes release 0.3.0. [Withholding all restored work](../withheld-work.md) has closed it, and its scripts are gone.
+
 Earlier reviews (by models) listed these as bugs. None is fixed. In each, two runs give the restored cluster the same disks, clocks, settings and replies, and need
 different answers. `docs/guarantees.md` states them as assumptions.
 

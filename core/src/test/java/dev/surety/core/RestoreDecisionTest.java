@@ -13,6 +13,7 @@ import dev.surety.core.record.RecordEvents;
 import dev.surety.protocol.BulkRequest;
 import dev.surety.protocol.CallKind;
 import dev.surety.protocol.Cause;
+import dev.surety.protocol.Evidence;
 import dev.surety.protocol.EvidenceKind;
 import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.ListObligationsRequest;
@@ -24,6 +25,7 @@ import dev.surety.protocol.Outcome;
 import dev.surety.protocol.OutcomeKind;
 import dev.surety.protocol.PartitionRequest;
 import dev.surety.protocol.PartitionResponse;
+import dev.surety.protocol.RecordEvidence;
 import dev.surety.protocol.StreamRecord;
 import dev.surety.protocol.TimerChange;
 import java.time.Duration;
@@ -93,6 +95,29 @@ class RestoreDecisionTest extends RestoreTestBase {
     resumeProvider();
 
     assertThat(listCauses()).containsExactly(Cause.CAUSE_OUTCOME_UNKNOWN, Cause.CAUSE_NONE);
+  }
+
+  /** A deposed leader's lookup of the original reaches the provider late. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lateLookupCorrectsADenialOnlyBeforeTheCopyIsSent(boolean isCopySent) {
+    withholdEvents("order1");
+    denyObligation(FIRST);
+    fixture.permitsAvailable = isCopySent;
+    resubmitObligation(FIRST);
+    var applied =
+        Evidence.newBuilder()
+            .setCallKind(CallKind.CALL_KIND_LOOKUP)
+            .setKind(EvidenceKind.EVIDENCE_KIND_APPLIED);
+
+    fixture.send(
+        PartitionRequest.newBuilder()
+            .setStream(STREAM)
+            .setLateEvidence(RecordEvidence.newBuilder().setOffset(FIRST).setEvidence(applied)));
+
+    assertThat(getObligation(FIRST).getNotesCount()).isEqualTo(isCopySent ? 1 : 2);
+    assertThat(listCauses().getLast())
+        .isEqualTo(isCopySent ? Cause.CAUSE_NONE : Cause.CAUSE_CANCELLED);
   }
 
   @Test

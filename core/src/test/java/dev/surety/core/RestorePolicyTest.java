@@ -14,6 +14,7 @@ import dev.surety.protocol.Event;
 import dev.surety.protocol.EvidenceKind;
 import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.OperatorRequest;
+import dev.surety.protocol.StartPosition;
 import dev.surety.protocol.WaitReason;
 import java.time.Duration;
 import java.util.List;
@@ -184,6 +185,23 @@ class RestorePolicyTest extends RestoreTestBase {
 
     assertThat(fixture.calls).isEmpty();
     assertThat(listCauses()).containsExactly(UNKNOWN, UNKNOWN);
+  }
+
+  @Test
+  void alertForAParkedEventOfTheBackupIsWithheld() {
+    var alerts =
+        PartitionFixture.createProcessor("alerts", StartPosition.START_POSITION_EARLIEST)
+            .toBuilder()
+            .addEventTypes("surety.processor.parked");
+    fixture.configure(next -> next.addProcessors(alerts));
+    failsEvent = event -> event.getType().equals("order");
+    appendEvents("order1");
+
+    recordRestore();
+    resumeProvider();
+
+    assertThat(fixture.calls).isEmpty();
+    assertThat(listCauses()).containsExactly(UNKNOWN);
   }
 
   @Test

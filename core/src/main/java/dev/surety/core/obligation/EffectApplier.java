@@ -110,8 +110,12 @@ public final class EffectApplier {
         stream.state.isApplyingUnversionedEntry()
             ? EvidenceRules.applyProof(obligation, contract, evidence)
             : EvidenceRules.applyEvidence(obligation, contract, evidence);
-    transition =
-        ForgottenAttempts.limitToRetention(obligation, contract, evidence, transition, stream.now);
+    boolean followsPolicy = stream.state.isApplying(Rule.WITHHELD_WORK);
+    if (!followsPolicy) {
+      transition =
+          ForgottenAttempts.limitToRetention(
+              obligation, contract, evidence, transition, stream.now);
+    }
     OpenObligation result = transition.obligation();
     if (stream.state.hasBarrier()) {
       result = Reservations.awaitHandle(obligation, result, stream.state.getEntryIndex());
@@ -135,7 +139,9 @@ public final class EffectApplier {
           stream,
           offset,
           result,
-          ForgottenRecords.limitFulfilment(stream, offset, result, transition.outcome()));
+          followsPolicy
+              ? transition.outcome()
+              : ForgottenRecords.limitFulfilment(stream, offset, result, transition.outcome()));
     } else {
       ObligationWriter.updateObligation(stream, offset, result);
     }

@@ -71,6 +71,9 @@ public final class OutcomeResolutions {
         && isUnknownAfterRestore(stream, recorded)) {
       return CommandResult.STALE; // The effect can be that of another request with the same key.
     }
+    if (mayConcernCopy(stream, recorded)) {
+      return CommandResult.STALE;
+    }
     Outcome proof = deriveNewProof(stream, recorded, evidence);
     if (proof == null) {
       return CommandResult.STALE;
@@ -268,6 +271,16 @@ public final class OutcomeResolutions {
           EffectRules.withdrawWithoutResend(
               copy, Cause.CAUSE_CANCELLED, message.formatted(originalOffset)));
     }
+  }
+
+  /** Whether a late lookup of a withheld obligation can have found a request of its copy. */
+  private static boolean mayConcernCopy(StreamWriter stream, ObligationRecorded recorded) {
+    if (!recorded.getRestoreMark().getWithheld() || !recorded.hasResubmittedAsOffset()) {
+      return false;
+    }
+    OpenObligation copy =
+        stream.state.findOpenObligation(stream.keys, recorded.getResubmittedAsOffset());
+    return copy == null || copy.getHistory().getAttemptCount() > 0;
   }
 
   private static @Nullable Outcome deriveNewProof(

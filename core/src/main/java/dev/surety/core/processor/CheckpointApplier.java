@@ -143,6 +143,14 @@ public final class CheckpointApplier {
     }
     String processorId = commit.getCondition().getProcessorId();
     var ids = new DerivedIds(stream, processorId, output.getSourceOffset(), source);
+    if (followsPolicy && source.hasProcessorParked()) {
+      // It descends from the failed event. Its own count stays stored, because its id includes it.
+      long eventOffset = source.getProcessorParked().getEventOffset();
+      StreamRecord event = stream.state.findStoredRecord(stream.keys, eventOffset);
+      if (event != null && event.getRecoveryCount() < source.getRecoveryCount()) {
+        source = source.toBuilder().setRecoveryCount(event.getRecoveryCount()).build();
+      }
+    }
     long sourceTimeMs = RecordEvents.getTimeMs(source);
     String traceparent = source.getEvent().getAttributesOrDefault("traceparent", "");
 

@@ -42,6 +42,12 @@ final class RerunChecker {
     runs.put(recorded.getIdempotencyKey(), run);
   }
 
+  /** Whether another run of the event of {@code recorded} has an effect, in any history. */
+  boolean hasEffectOfOtherRun(ObligationRecorded recorded) {
+    Run run = getRun(recorded);
+    return !effectiveRuns.getOrDefault(run.eventId(), run).equals(run);
+  }
+
   void checkEffect(ObligationRecorded recorded) {
     Run run = getRun(recorded);
     Run other = effectiveRuns.put(run.eventId(), run);

@@ -71,7 +71,9 @@ record SimulatedRestoreOperator(SimulatedCluster cluster, SimulatedClients clien
     }
   }
 
-  /** If other work has taken its key, the copy would get that work's reply. */
+  /**
+   * Dismisses it if other work has taken its key, or a lost rerun has replaced its event's output.
+   */
   private void reportFinding(String stream, long offset) {
     ObligationRecorded recorded = getRecorded(stream, offset);
     OperatorRequest.Builder request = OperatorRequest.newBuilder().setOperator("root");
@@ -106,7 +108,8 @@ record SimulatedRestoreOperator(SimulatedCluster cluster, SimulatedClients clien
 
   private boolean isAbsent(ObligationRecorded recorded) {
     return !cluster.checker.restores.hasApplied(recorded.getRequest().getTag())
-        && !cluster.checker.restores.hasEffectUnderKey(recorded.getIdempotencyKey());
+        && !cluster.checker.restores.hasEffectUnderKey(recorded.getIdempotencyKey())
+        && !cluster.checker.reruns.hasEffectOfOtherRun(recorded);
   }
 
   private boolean isDenied(String stream, long offset) {

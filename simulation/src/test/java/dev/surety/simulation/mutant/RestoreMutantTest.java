@@ -91,6 +91,13 @@ class RestoreMutantTest extends MutantTest {
             "&& false",
             Detector.runTest("core.RestoreDecisionTest#declineOfALostRequestDoesNotSettleTheCopy")),
         new Mutant(
+            "EFFECT_OF_THE_COPY_CORRECTS_THE_DENIAL",
+            "core.obligation.OutcomeResolutions",
+            "if (mayConcernCopy(stream, recorded))",
+            "if (false)",
+            Detector.runTest(
+                "core.RestoreDecisionTest#lateLookupCorrectsADenialOnlyBeforeTheCopyIsSent")),
+        new Mutant(
             "LOST_REQUEST_NEEDS_NO_LAPSE",
             POLICY,
             "contract.getRequestLifetimeMs() + contract.getLookupLagMs()",
