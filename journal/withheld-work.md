@@ -40,7 +40,7 @@ races and effects from before the restore are gone. The simulated operator resum
 Wrong guess: that a denial is true if the provider lacks that one piece of work. In 12 of 2,500 rerun seeds, a lost rerun had done another part of the event's output, so two runs of one event had effects.
 The checker stayed. The simulated operator, and the manual, now deny no obligation of such an event.
 
-@SEEDS@
+In 5 of 3,000 further rerun seeds the operator never finished: after a second restore had voided a denial, the obligation could not be dismissed.
 
 ## Tests whose assertions return for restores from the archive
 These required restored work to be sent, or a doubt to be proved absent. Their code is in release 0.3.0. `RestorePolicyTest` and `RestoreDecisionTest` replace them and the rest of their classes, and assert that the work is withheld.

@@ -262,6 +262,21 @@ class RestoreDecisionTest extends RestoreTestBase {
   }
 
   @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void dismissalEndsTheWaitOfADeniedObligation(boolean isRestoredAgain) {
+    withholdEvents("order1");
+    denyObligation(FIRST);
+    if (isRestoredAgain) {
+      recordRestore();
+    }
+
+    fixture.operate(STREAM, OperatorRequest.newBuilder().setDismissOffset(FIRST));
+
+    assertThat(getCounts().getWithheldCount() + getCounts().getDeniedCount()).isZero();
+    assertThat(runAction(BULK_ACTION_RESUBMIT)).isEmpty();
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {1, 2})
   void unknownOutcomeFromBeforeTheUpgradeIsResubmittedOnlyAfterItAndADenial(int restoreCount) {
     restartAtFeatureVersion(FeatureVersions.SECOND);

@@ -2,6 +2,7 @@ package dev.surety.core.metadata;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.surety.core.restore.RestorePolicy;
 import dev.surety.protocol.ApplyConfigurationFile;
 import dev.surety.protocol.ClusterMetadata;
 import dev.surety.protocol.CreateCluster;
@@ -18,6 +19,8 @@ import dev.surety.protocol.TokenRecord;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Commands as the metadata leader completes and applies them. */
 class RecoveryProposalsTest {
@@ -163,6 +166,27 @@ class RecoveryProposalsTest {
     assertThat(restore(backup, command).getTokens(0).getUnconfirmed()).isFalse();
     assertThat(restore(backup, command.putFeatureVersions("b", 2)).getTokens(0).getUnconfirmed())
         .isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void forcedRecoveryRaisesTheVersionToThatOfItsSurvivors(int survivorVersion) {
+    ClusterMetadata before = createCluster(2, 2);
+    var command =
+        RecordRecovery.newBuilder()
+            .setRecoveryCount(1)
+            .addSurvivorIds("a")
+            .putSurvivorDisks("a", SurvivorDisk.newBuilder().setDiskId(1).build())
+            .putFeatureVersions("a", survivorVersion)
+            .setNewestMetadata(before);
+
+    ClusterMetadata recovered =
+        applyCommand(before, MetadataCommand.newBuilder().setRecordRecovery(command));
+
+    assertThat(getVersion(recovered)).isEqualTo(survivorVersion);
+    assertThat(recovered.getConfiguration().hasLossyRecoveryCount())
+        .isEqualTo(survivorVersion == 3);
+    assertThat(RestorePolicy.getLossyCount(recovered.getConfiguration())).isOne();
   }
 
   private ClusterMetadata createCluster(int firstVersion, int secondVersion) {
