@@ -51,6 +51,12 @@ class HarnessIT {
     assertThat(report.required("resume_max_ms").asDouble()).isPositive();
     assertThat(report.required("held_event_count").asLong()).isEqualTo(20);
     assertThat(report.required("held_event_max_ms").asDouble()).isPositive();
+    assertThat(report.requiredAt("/timeline/cohorts/held/stream_count").asLong()).isEqualTo(20);
+    assertThat(report.requiredAt("/timeline/phases/workers/started_max_ms").asDouble())
+        .isPositive();
+    assertThat(report.requiredAt("/timeline/phases/workers/connected_max_ms").asDouble())
+        .isPositive();
+    assertThat(report.at("/timeline/usage/error").asText()).isEmpty();
     assertThat(report.requiredAt("/settings/tls").asBoolean()).isTrue();
     assertThat(report.requiredAt("/settings/node_aot_cache").asBoolean()).isFalse();
     assertThat(report.requiredAt("/settings/worker_aot_cache").asBoolean()).isTrue();
