@@ -2,6 +2,7 @@ package dev.surety.examples;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.surety.sdk.Event;
 import dev.surety.sdk.Processor;
 import dev.surety.sdk.ProcessorContext;
@@ -25,8 +26,7 @@ public final class ChargeProcessor implements Processor {
       @JsonProperty("ttl_ms") @Nullable Long ttlMs) {}
 
   record Charge(
-      @JsonProperty("event_id") String eventId,
-      @JsonProperty("event_count") long eventCount,
+      @JsonUnwrapped @Nullable Source source,
       @JsonProperty("amount_cents") long amountCents,
       String currency,
       @JsonProperty("payment_method") @JsonInclude(JsonInclude.Include.NON_NULL)
@@ -37,8 +37,7 @@ public final class ChargeProcessor implements Processor {
     Request request = event.dataAs(Request.class);
     var charge =
         new Charge(
-            event.id(),
-            EventCount.increment(context),
+            Source.countEvent(event, context),
             request.amountCents(),
             request.currency(),
             request.paymentMethod());

@@ -1,6 +1,7 @@
 package dev.surety.examples;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.surety.sdk.Event;
 import dev.surety.sdk.Processor;
 import dev.surety.sdk.ProcessorContext;
@@ -21,15 +22,12 @@ public final class ChatProcessor implements Processor {
       @JsonProperty(required = true) String text,
       @JsonProperty("ttl_ms") @Nullable Long ttlMs) {}
 
-  record Message(
-      @JsonProperty("event_id") String eventId,
-      @JsonProperty("event_count") long eventCount,
-      String text) {}
+  record Message(@JsonUnwrapped @Nullable Source source, String text) {}
 
   @Override
   public void process(Event event, ProcessorContext context) {
     Request request = event.dataAs(Request.class);
-    var message = new Message(event.id(), EventCount.increment(context), request.text());
+    var message = new Message(Source.countEvent(event, context), request.text());
     context.recordObligation(
         Obligations.create("chat", request.target(), message, request.ttlMs()));
   }

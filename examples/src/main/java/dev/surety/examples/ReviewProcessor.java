@@ -1,6 +1,7 @@
 package dev.surety.examples;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.surety.sdk.Event;
 import dev.surety.sdk.Processor;
 import dev.surety.sdk.ProcessorContext;
@@ -22,17 +23,12 @@ public final class ReviewProcessor implements Processor {
       @JsonProperty(required = true) String branch,
       @JsonProperty("ttl_ms") @Nullable Long ttlMs) {}
 
-  record Review(
-      @JsonProperty("event_id") String eventId,
-      @JsonProperty("event_count") long eventCount,
-      String title,
-      String branch) {}
+  record Review(@JsonUnwrapped @Nullable Source source, String title, String branch) {}
 
   @Override
   public void process(Event event, ProcessorContext context) {
     Request request = event.dataAs(Request.class);
-    var review =
-        new Review(event.id(), EventCount.increment(context), request.title(), request.branch());
+    var review = new Review(Source.countEvent(event, context), request.title(), request.branch());
     context.recordObligation(
         Obligations.create("reviews", request.target(), review, request.ttlMs()));
   }

@@ -1,6 +1,7 @@
 package dev.surety.examples;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.surety.sdk.Event;
 import dev.surety.sdk.Processor;
 import dev.surety.sdk.ProcessorContext;
@@ -21,15 +22,12 @@ public final class SandboxProcessor implements Processor {
       @JsonProperty(required = true) String image,
       @JsonProperty("ttl_ms") @Nullable Long ttlMs) {}
 
-  record Sandbox(
-      @JsonProperty("event_id") String eventId,
-      @JsonProperty("event_count") long eventCount,
-      String image) {}
+  record Sandbox(@JsonUnwrapped @Nullable Source source, String image) {}
 
   @Override
   public void process(Event event, ProcessorContext context) {
     Request request = event.dataAs(Request.class);
-    var sandbox = new Sandbox(event.id(), EventCount.increment(context), request.image());
+    var sandbox = new Sandbox(Source.countEvent(event, context), request.image());
     context.recordObligation(
         Obligations.create("sandboxes", request.target(), sandbox, request.ttlMs()));
   }

@@ -73,10 +73,12 @@ class ExampleProcessorsTest {
     FakeProvider provider = kit.addProvider(providerName);
 
     appendJson(type, "{'target':'a','padding':'x'," + fields + "}");
+    appendJson(type, "{'target':'a','include_source':true," + fields + "}");
 
     assertThat(provider.getEffects())
         .extracting(effect -> effect.payload().toString().replace('"', '\''))
-        .containsExactly("{'event_id':'event-1','event_count':1," + fields + "}");
+        .containsExactly(
+            "{" + fields + "}", "{'event_id':'event-2','event_count':2," + fields + "}");
   }
 
   @ParameterizedTest

@@ -62,7 +62,10 @@ public record BalsaWorkload(long seed, StreamSet streams, Route route) implement
       String fields = EventData.formatEffect(effect.provider, target, ttlMs);
       return createRelayEvent(stream, fields, sizeBytes, random);
     }
-    String fields = EventData.formatTarget(target, ttlMs) + "," + formatFields(effect, random);
+    String fields =
+        EventData.formatTarget(target, ttlMs)
+            + ",\"include_source\":true,"
+            + formatFields(effect, random);
     return new LoadEvent(
         stream, effect.eventType, EventData.formatObject(fields, sizeBytes, random));
   }
