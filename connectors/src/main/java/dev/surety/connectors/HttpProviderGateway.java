@@ -143,8 +143,9 @@ public final class HttpProviderGateway implements ProviderGateway {
   /** Throws as {@link Endpoint#resolve} does, and if a required declaration is missing. */
   private Endpoint getEndpoint(ProviderDefinition stored, String account, long fingerprint) {
     ProviderDefinition provider = addLocalDeclarations(stored);
-    if (ReplyDeclarations.lacksDeclarations(provider)) {
-      throw new InvalidSettingException(ReplyDeclarations.describeMissingDeclarations(provider));
+    String error = ReplyDeclarations.findMissingDeclaration(provider, account);
+    if (error != null) {
+      throw new InvalidSettingException(error);
     }
     return endpoints.getEndpoint(provider, account, fingerprint);
   }

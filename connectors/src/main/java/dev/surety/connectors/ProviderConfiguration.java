@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.Reader;
 import java.io.StringReader;
+import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -81,6 +82,13 @@ public final class ProviderConfiguration {
     } catch (ConfigurationException e) {
       throw new ConfigurationException(file + ": " + e.getMessage());
     }
+  }
+
+  /** Decodes a file as {@link #read} does: UTF-8, or UTF-16 with a byte order mark. */
+  public static String readText(InputStream input) throws IOException {
+    var text = new StringWriter();
+    new UnicodeReader(input).transferTo(text);
+    return text.toString();
   }
 
   /** Like {@link #read}, for the text of a file. */

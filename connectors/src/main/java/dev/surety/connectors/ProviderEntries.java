@@ -58,10 +58,7 @@ public final class ProviderEntries {
     Map<String, Object> entries = new LinkedHashMap<>();
     entries.put("connector", provider.getConnector());
     entries.putAll(new TreeMap<>(provider.getSettingsMap()));
-    if (ReplyDeclarations.usesSuccess(provider)) {
-      entries.remove(
-          ReplyDeclarations.APPLIED_STATES); // Release 0.3.0 stored it. It has no effect.
-    }
+    removeReplacedStates(provider, entries);
     getConfiguredContract(provider, registry)
         .getAllFields()
         .forEach((field, value) -> addContractEntry(entries, field.getName(), value));
@@ -136,11 +133,16 @@ public final class ProviderEntries {
   private static Map<String, Object> listKeys(
       ProviderDefinition provider, AccountDefinition account) {
     Map<String, Object> keys = new TreeMap<>(account.getSettingsMap());
-    if (ReplyDeclarations.usesSuccess(provider)) {
-      keys.remove(ReplyDeclarations.APPLIED_STATES);
-    }
+    removeReplacedStates(provider, keys);
     addLimit(account.getLimit(), keys::put);
     return keys;
+  }
+
+  /** The applied_states of release 0.3.0 stay listed until a success beside them replaces them. */
+  private static void removeReplacedStates(ProviderDefinition provider, Map<String, Object> keys) {
+    if (ReplyDeclarations.usesSuccess(provider) && keys.containsKey(ReplyDeclarations.SUCCESS)) {
+      keys.remove(ReplyDeclarations.APPLIED_STATES);
+    }
   }
 
   private static void addLimit(CallLimit limit, BiConsumer<String, Object> addEntry) {

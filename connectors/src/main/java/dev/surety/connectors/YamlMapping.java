@@ -150,15 +150,23 @@ final class YamlMapping {
     return result;
   }
 
-  /** Only the spellings of JSON are booleans and numbers, so that "yes" and "010" stay text. */
+  /** YAML versions disagree on the type of other spellings, such as yes and 010, so they fail. */
   private JsonNode toJson(String key, Node node) {
     if (!(node instanceof ScalarNode scalar)) {
       throw createError(key, "expected a single value, actual a " + node.getNodeId());
     }
     String text = scalar.getValue();
-    return scalar.isPlain() && JSON_LITERAL.matcher(text).matches()
-        ? evaluateAt(key, () -> Json.decodeTree(key, text.getBytes(UTF_8)))
-        : TextNode.valueOf(text);
+    if (scalar.getTag().equals(Tag.STR)) {
+      return TextNode.valueOf(text);
+    }
+    if (!JSON_LITERAL.matcher(text).matches()) {
+      throw createError(
+          key,
+          "expected true, false, null, a decimal number or a quoted string, actual \""
+              + text
+              + '"');
+    }
+    return evaluateAt(key, () -> Json.decodeTree(key, text.getBytes(UTF_8)));
   }
 
   <T> List<T> parseList(String key, Function<String, T> parser) {

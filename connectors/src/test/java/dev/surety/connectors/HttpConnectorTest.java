@@ -13,6 +13,7 @@ import com.standardwebhooks.Webhook;
 import com.standardwebhooks.exceptions.WebhookVerificationException;
 import dev.surety.core.effect.ReplyDeclarations;
 import dev.surety.core.port.ProviderGateway;
+import dev.surety.protocol.AccountDefinition;
 import dev.surety.protocol.CallKind;
 import dev.surety.protocol.Evidence;
 import java.io.IOException;
@@ -178,7 +179,7 @@ class HttpConnectorTest {
           {pointer: /ok, values: [true]}    | 200 | {"ok":true,"state":"declined"} | UNKNOWN
           {pointer: /ok, values: [true]}    | 200 | {"ok":false,"state":"invalid"} | INVALID
           {pointer: /ok, values: ['true']}  | 200 | {"ok":"true"}                  | APPLIED
-          {pointer: /ok, values: [yes]}     | 200 | {"ok":"yes"}                   | APPLIED
+          {pointer: /ok, values: ['yes']}   | 200 | {"ok":"yes"}                   | APPLIED
           {pointer: /a/0, values: [0, 1]}   | 200 | {"a":[1.0]}                    | APPLIED
           {pointer: /error, values: [null]} | 200 | {"error":null}                 | APPLIED
           {pointer: /error, values: [null]} | 200 | {}                             | UNKNOWN
@@ -239,6 +240,30 @@ class HttpConnectorTest {
     assertThat(getKindName(fixture.runCall(CALL_KIND_SEND, 202, ""))).isEqualTo("APPLIED");
     fixture.request.setAccount("b");
     assertThat(getKindName(fixture.runCall(CALL_KIND_SEND, 202, ""))).isEqualTo("UNKNOWN");
+  }
+
+  @Test
+  void makesNoCallForAnAccountWhoseAppliedStatesNoSuccessHasReplaced() {
+    fixture.configure(PROVIDER.replace("protocol", "{statuses: [200]}"));
+    var account = AccountDefinition.newBuilder().putSettings("applied_states", "sent");
+    fixture.provider = fixture.provider.toBuilder().putAccounts("a", account.build()).build();
+    fixture.request.setAccount("a");
+
+    Evidence evidence = fixture.runCall(CALL_KIND_SEND, 200, "{\"state\":\"bounced\"}");
+
+    assertThat(getKindName(evidence)).isEqualTo("MISCONFIGURED");
+    assertThat(evidence.getMessage()).contains("account \"a\"", "set-account");
+    assertThat(fixture.server.requests).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"{statuses: [200]}", "{pointer: /id, values: [7]}"})
+  void recordsAMatchingBodyWithAnAppliedStateAndNoResult(String success) {
+    fixture.configure(PROVIDER.replace("protocol", success));
+    String body = "{\"state\":\"applied\",\"id\":7}";
+
+    assertThat(fixture.runCall(CALL_KIND_SEND, 200, body).getResultJson().toStringUtf8())
+        .isEqualTo(body);
   }
 
   /** An inconclusive reply would make the runtime abort work that may still run. */

@@ -203,6 +203,10 @@ class ProviderConfigurationTest {
       success: {statuses: [200], statuses: [201]}     | duplicate key
       success: {pointer: ok, values: [true]}          | expected a JSON pointer
       success: {pointer: /ok, values: [{a: 1}]}       | expected a single value
+      success: {pointer: /ok, values: [True]}         | expected true, false, null
+      success: {pointer: /ok, values: [yes]}          | or a quoted string
+      success: {pointer: /ok, values: [~]}            | expected true, false, null
+      success: {pointer: /ok, values: [010]}          | a decimal number
       applied_states: sent                            | success: {pointer: /state
       """)
   void refusesAMalformedSuccess(String line, String message) {

@@ -1,7 +1,9 @@
 package dev.surety.connectors;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.surety.protocol.AccountDefinition;
 import dev.surety.protocol.ProviderDefinition;
 import dev.surety.protocol.TerminalText;
 import java.util.List;
@@ -70,6 +72,23 @@ class ProviderEntriesTest {
     assertThat(ProviderDefinition.getDescriptor().getFields())
         .filteredOn(field -> !runtimeFields.contains(field.getName()))
         .isSubsetOf(providers.getFirst().getAllFields().keySet());
+  }
+
+  @Test
+  void exportsAppliedStatesUntilASuccessReplacesThem() {
+    var account = AccountDefinition.newBuilder().putSettings("applied_states", "sent");
+    var provider =
+        providers.getFirst().toBuilder()
+            .putSettings("applied_states", "replaced")
+            .putAccounts("old", account.build());
+
+    String yaml = ProviderEntries.exportProviders(List.of(provider.build()), REGISTRY);
+
+    assertThat(yaml).contains("old: {applied_states: sent}").doesNotContain("replaced");
+    assertThatThrownBy(() -> ProviderConfiguration.parse(yaml, REGISTRY))
+        .hasMessageContaining("accounts.old.applied_states: was replaced");
+    assertThat(ProviderEntries.listEntries(provider.removeSettings("success").build(), REGISTRY))
+        .containsEntry("applied_states", "replaced");
   }
 
   @Test

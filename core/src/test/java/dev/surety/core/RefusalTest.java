@@ -81,6 +81,25 @@ class RefusalTest extends EffectTestBase {
     assertThat(getState("refused")).isEqualTo("refused");
   }
 
+  @Test
+  void unconfirmedReplyConfirmsNoRefusal() {
+    startPartition(KEYS_AND_LOOKUP, EVIDENCE_KIND_REFUSED, EvidenceKind.EVIDENCE_KIND_ABSENT);
+    recordObligation("refused");
+    fixture.provider =
+        call ->
+            call.id().stream().equals("refused")
+                ? EVIDENCE_KIND_REFUSED
+                : EvidenceKind.EVIDENCE_KIND_PENDING;
+    fixture.replyTemplate =
+        call -> Evidence.newBuilder().setAcknowledged(call.id().stream().equals("other")).build();
+    advanceSeconds(1);
+
+    recordObligation("other");
+    advanceSeconds(20);
+
+    assertThat(getState("refused")).isEqualTo("refused");
+  }
+
   /** The key retention is 10 minutes. A longer timeout waits for a reply that is no replay. */
   @ParameterizedTest
   @CsvSource({"120, 100, 160", "600, 1100, 1300"})

@@ -9,8 +9,10 @@ import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_PENDING;
 import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_UNKNOWN;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.surety.core.effect.ReplyDeclarations;
 import dev.surety.core.leader.PartitionSettings;
 import dev.surety.core.port.ProviderCall;
+import dev.surety.protocol.AccountDefinition;
 import dev.surety.protocol.Contract;
 import dev.surety.protocol.Evidence;
 import dev.surety.protocol.ProviderDefinition;
@@ -120,6 +122,27 @@ class ReplyDeclarationsTest extends EffectTestBase {
 
     assertThat(fixture.calls.getLast().provider().getSettingsMap())
         .containsEntry("success", expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void accountWithAppliedStatesWaitsUntilTheyAreReplaced(boolean inheritsSuccess) {
+    var old = AccountDefinition.newBuilder().putSettings("applied_states", "sent").build();
+    startHttpDoubt(provider -> provider.putAccounts("", old));
+    fixture.changeProvider(provider -> provider.putSettings("success", "inherited"));
+    advanceSeconds(5);
+    assertThat(getState("s")).isEqualTo("misconfigured");
+
+    var next = AccountDefinition.newBuilder();
+    if (!inheritsSuccess) {
+      next.putSettings("success", "own");
+    }
+    fixture.changeProvider(provider -> provider.putAccounts("", next.build()));
+    advanceSeconds(10);
+
+    assertThat(getState("s")).isEqualTo("in_doubt");
+    assertThat(ReplyDeclarations.findSuccess(fixture.calls.getLast().provider(), ""))
+        .isEqualTo(inheritsSuccess ? "inherited" : "own");
   }
 
   @Test

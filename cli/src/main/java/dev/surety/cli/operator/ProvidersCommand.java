@@ -11,7 +11,9 @@ import dev.surety.cli.operator.Output.Column;
 import dev.surety.client.ObligationStatus;
 import dev.surety.client.SuretyClient;
 import dev.surety.client.SuretyException;
+import dev.surety.connectors.ProviderConfiguration;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -194,14 +196,15 @@ public final class ProvidersCommand {
   @Command(name = "apply", description = "Replace the providers with those of a YAML file.")
   void applyConfiguration(
       @Mixin Connection connection,
-      @Parameters(paramLabel = "FILE") Path file,
+      @Parameters(paramLabel = "FILE", description = "The file, or - for standard input.")
+          Path file,
       @Option(names = "--dry-run", description = "Only list what would change.") boolean dryRun)
       throws IOException {
     String yaml;
-    try {
-      yaml = Files.readString(file);
+    try (InputStream input = file.toString().equals("-") ? System.in : Files.newInputStream(file)) {
+      yaml = ProviderConfiguration.readText(input);
     } catch (IOException e) {
-      throw new IOException(file + ": expected a readable file in UTF-8", e);
+      throw new IOException(file + ": expected a readable file in UTF-8 or UTF-16", e);
     }
     if (dryRun) {
       connection.runQuery(

@@ -13,6 +13,7 @@ import java.net.HttpURLConnection;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -177,6 +178,10 @@ class OperatorCommandsIT {
     writeFile("changed.yaml", exported.replace("env:EXPORTED", "env:CHANGED"));
 
     assertThat(runCommand("providers apply --dry-run exported.yaml")).isEmpty();
+    Files.writeString(directory.resolve("utf-16.yaml"), exported, StandardCharsets.UTF_16);
+    assertThat(runCommand("providers apply --dry-run utf-16.yaml")).isEmpty();
+    assertThat(runCommand("providers apply --dry-run -", "changed.yaml").output)
+        .contains("CHANGED");
     assertThat(runCommand("providers apply --dry-run changed.yaml"))
         .hasLineCount(2)
         .containsPattern("chat +replace +accounts.exported .*EXPORTED.*CHANGED");

@@ -172,7 +172,10 @@ public final class HttpConnector implements Connector {
       }
     }
     if (state.equals("applied") && (isSuccessStatus || status == 409)) {
-      return Evidence.applied(body.path("result"));
+      return Evidence.applied(
+          isSuccessStatus && rule.matches(response)
+              ? getProtocolResult(body)
+              : body.path("result"));
     }
     if (!isSuccessStatus) {
       return readFailure(call.contract(), response, state);
@@ -218,7 +221,7 @@ public final class HttpConnector implements Connector {
         : response.getJson();
   }
 
-  /** A body that a pointer has matched may have the state "applied" without being a document. */
+  /** A body that the rule has matched may have the state "applied" without being a document. */
   private static JsonNode getProtocolResult(JsonNode body) {
     return body.has("result") ? body.get("result") : body;
   }

@@ -49,11 +49,27 @@ public final class ReplyDeclarations {
     return lacksSuccess(provider) || lacksLookupRetention(provider);
   }
 
-  /** Returns the error and its remedy for a provider that {@link #lacksDeclarations}. */
-  public static String describeMissingDeclarations(ProviderDefinition provider) {
-    return lacksSuccess(provider)
-        ? "success: is not set. " + SUCCESS_REMEDY
-        : "lookup_retention: is not set. " + LOOKUP_RETENTION_REMEDY;
+  /** Returns the error and its remedy, or null if calls for {@code account} may be made. */
+  public static @Nullable String findMissingDeclaration(
+      ProviderDefinition provider, String account) {
+    if (lacksSuccess(provider)) {
+      return "success: is not set. " + SUCCESS_REMEDY;
+    }
+    if (lacksOwnSuccess(provider, account)) {
+      return "success: is not set for account \"%s\", which has its own applied_states. Replace that key with `surety providers set-account`. %s"
+          .formatted(account, SUCCESS_REMEDY);
+    }
+    return lacksLookupRetention(provider)
+        ? "lookup_retention: is not set. " + LOOKUP_RETENTION_REMEDY
+        : null;
+  }
+
+  /** Such an account's replies differ from its provider's, so it inherits no {@code success}. */
+  private static boolean lacksOwnSuccess(ProviderDefinition provider, String account) {
+    AccountDefinition definition = getAccount(provider, account);
+    return usesSuccess(provider)
+        && definition.containsSettings(APPLIED_STATES)
+        && !definition.containsSettings(SUCCESS);
   }
 
   public static boolean hasDeclarations(ProviderDefinition provider) {
@@ -127,13 +143,17 @@ public final class ReplyDeclarations {
           .setLookupRetentionMs(current.getContract().getLookupRetentionMs());
     }
     String success = findSuccess(current, account);
-    if (success == null) {
+    if (success == null || lacksOwnSuccess(current, account)) {
       return;
     }
     pinned.putSettings(SUCCESS, success);
     if (pinned.containsAccounts(account)) {
       pinned.putAccounts(
-          account, pinned.getAccountsOrThrow(account).toBuilder().removeSettings(SUCCESS).build());
+          account,
+          pinned.getAccountsOrThrow(account).toBuilder()
+              .removeSettings(SUCCESS)
+              .removeSettings(APPLIED_STATES)
+              .build());
     }
   }
 

@@ -178,7 +178,9 @@ public final class Reconciler {
             ? lane.permitWait.ticket.getWaitReason()
             : WaitReason.WAIT_REASON_NONE;
     if (permitReason != WaitReason.WAIT_REASON_PAUSED) {
-      if (ReplyDeclarations.lacksDeclarations(context.getCallProvider(obligation))) {
+      if (ReplyDeclarations.findMissingDeclaration(
+              context.getCallProvider(obligation), obligation.getAccount())
+          != null) {
         return WaitReason.WAIT_REASON_MISCONFIGURED;
       }
       if (planner.isBlockedByOutdatedSettings(obligation, state.getProvider(obligation))) {
