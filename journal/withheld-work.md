@@ -42,6 +42,16 @@ The checker stayed. The simulated operator, and the manual, now deny no obligati
 
 In 5 of 3,000 further rerun seeds the operator never finished: after a second restore had voided a denial, the obligation could not be dismissed.
 
+| Seeds | Runs with a restore | Violations |
+|---|---|---|
+| 500 to 6499, with the first version of the rule | 1,200 | None |
+| 0 to 2999 | 600 | 5 needless parks, which the deploy checker reports |
+| 1,500 billing seeds | 1,500 | 3 needless parks and 1 lost event (900000147), from the deploy checker and not analysed. In 900001113, clocks that disagreed opened a new obligation's key window 16 s early, and the provider model did not expect its abort |
+| 3,000 rerun seeds, after the last fix | 600 | 2 needless parks, without a restore |
+
+None of these sent old work or repeated any. Without the new status field, both cases of `fiveNodesCountOneRestoreOnce` failed, with counts of 2 and 3.
+On processes, data of 0.3.0 with six open obligations was restored by this release, restored by 0.3.0 and then upgraded, and recovered by force. Each withheld all six, and the bulk steps sent each once.
+
 ## Tests whose assertions return for restores from the archive
 These required restored work to be sent, or a doubt to be proved absent. Their code is in release 0.3.0. `RestorePolicyTest` and `RestoreDecisionTest` replace them and the rest of their classes, and assert that the work is withheld.
 
