@@ -85,6 +85,46 @@ def confirm_timers(test):
     test.check_history()
 
 
+def interrupt_bulk_steps(test):
+    """Another version processes the backlog. Two commands run each step at once, while a node and one of them are killed."""
+    for provider in test.providers.values():
+        del provider["rate_limit"]
+    test.start()
+    test.cluster.append_to_streams(1, "first")
+    time.sleep(3)
+    test.stop_worker()
+    for stream in STREAMS:
+        ids = [next(test.ids) for _ in range(250)]
+        test.cluster.append_events(
+            stream, [{"id": str(each), "type": "work.requested", "data": {"work": f"keyless:{each}"}} for each in ids]
+        )
+    test.cluster.terminate_nodes(test.numbers)
+    test.cluster.back_up_nodes(test.numbers)
+    test.cluster.restore_nodes(test.numbers)
+    test.classes = test.cluster.compile_class(SOURCE.replace('id = "work",', 'id = "work", version = 2,'))
+    test.start()
+    test.resume_providers()
+    time.sleep(4)
+    test.wait_until_idle()
+    test.run_cli("processors", "rerun", "work", "--dry-run")
+    test.expect(test.cluster.send_request("/v1/recovery/resolve", b'{"outcome":"expired"}')[0] == 400, "no listed_at")
+    listed_at = datetime.datetime.now(datetime.timezone.utc).isoformat()
+    for number, step in enumerate((["resolve", "--expired", "--listed-at", listed_at], ["resubmit"]), 1):
+        arguments = ["obligations", *step, "--all"]
+        commands = [test.cluster.start_command([*arguments, *test.cluster.get_connection_options()]) for _ in range(2)]
+        wait_until(lambda: any(each.log_file.stat().st_size for each in commands), 30)
+        test.cluster.kill_nodes([number])
+        commands[0].kill()
+        test.start([number])
+        test.log(f"{commands[1].wait(60)}: {commands[1].log_file.read_text()[-150:]!r}")
+        test.run_cli(*arguments)
+    test.wait_until_idle(120)
+    test.check_history()
+    for stream in STREAMS:
+        ids = [int(call.payload["event_id"][8:]) for call in test.cluster.provider.effects if call.stream == stream]
+        test.expect(len(ids) == 250 and ids == sorted(ids), f"{stream}: {len(ids)} effects, or out of order")
+
+
 def read_tail(test, last_id, record_count):
     """Returns the status, and the ids of record_count records."""
     connection = http.client.HTTPConnection("127.0.0.1", support.API_PORT, timeout=10)

@@ -205,7 +205,8 @@ class LaterFindingTest extends EffectTestBase {
 
     StreamRecord note = fixture.getObligation("s", 1).getFinding();
     assertThat(note.getRecoveryCount()).isZero();
-    assertThat(RecordEvents.getId("s", 4, note)).endsWith(".4.1");
+    assertThat(RecordEvents.getId("s", 4, note))
+        .endsWith(".4.1-" + note.getObligationNote().getIdempotencyKey() + "-1");
   }
 
   private void recordUnknownOutcome() {
