@@ -54,6 +54,6 @@ the `Json` facade are new. The rest checks input or write-only classes, or keeps
 ## What remains
 
 - A field that JSON does not carry gets the reader's initial value. The check cannot see that this value changes, as in a private `LocalDate.now()` without a
-  getter. Refusing all such fields would refuse locks and constants.
+  getter. Refusing all such fields would refuse locks and constants. Since the [trials](deploy-trials.md), dates and times are refused.
 - Data reads a written null as `Optional.empty()` or a null node. Refusing that would break every record with an optional `JsonNode`.
 - A set with a type id is not sorted.

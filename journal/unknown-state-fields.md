@@ -43,6 +43,7 @@ The first design, on paper, was "equal known fields". That repeats the invoice b
 invoice 7, and inherits `paid`. Requiring every enclosing object to be unchanged would instead fail the most common update, `new Account(total + 1, old.address())`.
 The values are the same in both cases, but the Java objects are not. So below an object that has changed elsewhere, a nested one counts as unchanged only if it
 is the instance that `get` returned. Newer code with the same line of source would carry the field over too.
+The [trials](deploy-trials.md) showed that every object needs this rule.
 
 `false`, `0` and `""` count as values, unlike in 0.3.0: a dropped `retriesLeft: 0` comes back as its default.
 
