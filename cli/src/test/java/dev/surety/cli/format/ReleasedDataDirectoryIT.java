@@ -50,6 +50,11 @@ class ReleasedDataDirectoryIT {
       assertThat(cluster.appendEvent(stream, "third")).isEqualTo(5);
     }
 
+    // The mocks have another port than the fixture's, and an upgrade takes no URL from a file.
+    cluster
+        .processes
+        .getClient()
+        .sendJson("PUT", "/v1/providers", Files.readAllBytes(directory.resolve("providers.yaml")));
     cluster.postToProvider("resume");
     cluster.waitForRecordCount(9);
     for (JsonNode content : cluster.readContent()) {

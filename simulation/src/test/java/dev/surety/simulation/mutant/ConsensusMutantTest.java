@@ -152,8 +152,8 @@ class ConsensusMutantTest extends MutantTest {
         new Mutant(
             "CHECKS_IN_ONE_ROUND",
             "raft.trust.DiskCheck",
-            "else if (earlierReporterIds.containsAll(reports.keySet()))",
-            "else if (true)",
+            "else if (!earlierReporterIds.containsAll(reports.keySet()))",
+            "else if (false)",
             runScenario("checkCoversAnEntryThatCommitsBetweenTwoReports")));
   }
 
