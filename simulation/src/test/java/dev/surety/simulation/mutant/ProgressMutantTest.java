@@ -125,8 +125,8 @@ class ProgressMutantTest extends MutantTest {
         new Mutant(
             "SECRET_VALUE_IS_NOT_PINNED",
             "core.obligation.EffectApplier",
-            "command.getCredentialFingerprint()",
-            "0",
+            "provider, command.getCredentialFingerprint()",
+            "provider, 0",
             Detector.runTest(
                 "core.SettingsChangeTest#neverResendsADoubtWithAnotherSecretBehindTheSameReference")),
         new Mutant(
