@@ -526,8 +526,9 @@ class RestoreDecisionTest extends RestoreTestBase {
   }
 
   /** The lost history fired both timers. After the restore, the second is due much later. */
-  @Test
-  void confirmationByDueTimeLeavesOutATimerThatALateTimerHasSet() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void confirmationByDueTimeLeavesOutATimerThatALateTimerHasSet(boolean isRestoredAgain) {
     startTimerChain();
     resumeProvider();
     runMinutes(3);
@@ -539,6 +540,9 @@ class RestoreDecisionTest extends RestoreTestBase {
     fixture.advanceTime(Duration.ofMillis(stopTimeMs - fixture.getWallMs()));
     recordRestore();
     resumeProvider();
+    if (isRestoredAgain) {
+      withholdEvents();
+    }
     selector.setSinceMs(stopTimeMs);
     List<String> refusals = runAction(BULK_ACTION_CONFIRM_TIMERS);
     runMinutes(2);

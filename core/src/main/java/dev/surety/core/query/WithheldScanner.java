@@ -115,7 +115,7 @@ final class WithheldScanner {
   }
 
   /**
-   * Whether the event that set {@code timer} is dated after the recovery. The lost history may have
+   * Whether the event that set {@code timer} can be dated after a recovery. A lost history may have
    * had that event earlier, so the due time does not show that the timer has not fired there.
    */
   private boolean isRescheduled(String stream, PendingTimer timer) {
@@ -125,7 +125,12 @@ final class WithheldScanner {
     StreamRecord source =
         state.getRecord(new StreamKeys(stream), timer.getOrigin().getSourceOffset());
     readBytes += source.getSerializedSize();
-    return RecordEvents.getTimeMs(source) >= state.getRestorePolicy().recoveredAtMs();
+    RestorePolicy policy = state.getRestorePolicy();
+    // The time of an earlier recovery is not stored. Only a client's event is sure to precede it.
+    boolean mayFollowEarlierRecovery =
+        policy.predatesLoss(timer.getRecoveryCount() + 1)
+            && (!source.hasEvent() || source.hasOriginTimeMs());
+    return mayFollowEarlierRecovery || RecordEvents.getTimeMs(source) >= policy.recoveredAtMs();
   }
 
   private void visitObligation(Key key) {
