@@ -28,6 +28,30 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "Every provider is paused after a reboot of most nodes. Run: surety cluster status"
+      - alert: SuretyArchiveLagging
+        expr: max(surety_archive_lag_seconds) > 10
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "Uploads to the archive are behind, so effects wait. Run: surety archive status"
+      - alert: SuretyArchiveSnapshotOld
+        expr: max(surety_archive_snapshot_age_seconds) > 12 * 3600
+        for: 10m
+        labels: {severity: page}
+        annotations:
+          summary: "A base snapshot is overdue, so a restore takes longer. Run: surety archive status"
+      - alert: SuretyArchiveNotExact
+        expr: max(surety_archive_enabled) > max(surety_archive_exact)
+        for: 1h
+        labels: {severity: page}
+        annotations:
+          summary: "The archive has not finished starting. Run: surety archive status"
+      - alert: SuretyRestoreUnconfirmed
+        expr: max(surety_restore_unconfirmed) > 0
+        for: 10m
+        labels: {severity: page}
+        annotations:
+          summary: "A restored cluster waits for its declaration. Run: surety archive status"
       - alert: SuretyNoWorker
         expr: max(surety_node_workers) == 0
         for: 2m

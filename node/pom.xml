@@ -21,6 +21,10 @@
     </dependency>
     <dependency>
       <groupId>dev.surety</groupId>
+      <artifactId>surety-archive</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.surety</groupId>
       <artifactId>surety-raft</artifactId>
     </dependency>
     <dependency>

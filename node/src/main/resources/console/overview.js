@@ -33,10 +33,33 @@ export async function renderOverview() {
     createTiles(cluster, latest),
     cluster.awaits_disk_confirmation ? createElement('p', 'panel warning', DISK_WARNING) : null,
     latest.complete ? null : createElement('p', 'panel warning', incomplete),
+    createArchiveLine(cluster),
     createRecoveryPanel(cluster),
     createElement('div', 'providers', ...latest.providers.map(createProviderPanel)),
     createElement('div', 'providers', createNodePanel(cluster), createProcessorPanel(cluster)),
   ];
+}
+
+/**
+ * Returns null for a cluster without an archive.
+ * @param {Cluster} cluster
+ */
+function createArchiveLine({ archive }) {
+  if (archive?.awaits_confirmation) {
+    const text = 'The cluster was restored from an archive. Nothing is processed or sent until: surety recovery confirm';
+    return createElement('p', 'panel warning', text);
+  }
+  if (archive?.test_copy) {
+    return createElement('p', 'panel warning', 'This is a test copy. It calls no provider.');
+  }
+  if (!archive?.url) {
+    return null;
+  }
+  const lagsMs = archive.groups.flatMap((group) => group.lag_ms ?? []);
+  const lag = lagsMs.length < archive.groups.length ? 'unknown' : `${(Math.max(...lagsMs) / 1000).toFixed(1)} s`;
+  const state = archive.exact_from ? `a restore is exact from ${archive.exact_from}` : 'starting';
+  const errors = archive.errors.map((error) => ` ${error.node}: ${error.message}`).join('');
+  return createElement('p', errors ? 'panel warning' : 'panel', `Archive ${archive.url}: ${state}. Lag: ${lag}.${errors}`);
 }
 
 /**

@@ -40,6 +40,16 @@ export interface Providers {
 export interface Cluster {
   node_id: string;
   awaits_disk_confirmation: boolean;
+  /** Absent in the reply of a node of release 0.3.0. */
+  archive?: {
+    state: string;
+    url: string | null;
+    exact_from: string | null;
+    awaits_confirmation: boolean;
+    test_copy: boolean;
+    groups: { lag_ms: number | null }[];
+    errors: { node: string; message: string }[];
+  };
   nodes: {
     id: string;
     url: string | null;

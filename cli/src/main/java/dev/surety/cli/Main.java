@@ -1,6 +1,7 @@
 package dev.surety.cli;
 
 import dev.surety.cli.operator.AppendCommand;
+import dev.surety.cli.operator.ArchiveCommand;
 import dev.surety.cli.operator.CertificatesCommand;
 import dev.surety.cli.operator.ClusterCommand;
 import dev.surety.cli.operator.ImportCommand;
@@ -59,6 +60,7 @@ public final class Main {
     commands.put("streams", StreamsCommand::new);
     commands.put("providers", ProvidersCommand::new);
     commands.put("processors", ProcessorsCommand::new);
+    commands.put("archive", ArchiveCommand::new);
     commands.put("recovery", RecoveryCommand::new);
     commands.put("cluster", ClusterCommand::new);
     commands.put("demo", DemoCommand::new);

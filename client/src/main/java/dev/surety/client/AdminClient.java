@@ -61,6 +61,8 @@ public final class AdminClient {
   /** How many items an action was applied to, or in a dry run would be, and how many it refused. */
   public record BulkResult(long appliedCount, long refusedCount) {}
 
+  private static final Duration VERIFY_TIMEOUT = Duration.ofHours(12);
+
   private final Transport transport;
 
   AdminClient(Transport transport) {
@@ -353,6 +355,52 @@ public final class AdminClient {
 
   public JsonNode removeMember(String id) {
     return transport.fetchJson(Request.create("DELETE", "cluster", "members", id));
+  }
+
+  public JsonNode getArchive() {
+    return transport.fetchJson(Request.create("GET", "archive"));
+  }
+
+  /**
+   * Needs the root token. A restore is exact once the status has the state "active".
+   *
+   * @param url an absolute directory that all nodes share, or {@code s3://BUCKET/PREFIX}
+   * @param retention null keeps the present one, or else selects seven days
+   */
+  public JsonNode enableArchive(String url, @Nullable Duration retention) {
+    ObjectNode body = JsonNodeFactory.instance.objectNode().put("url", url);
+    if (retention != null) {
+      body.put("retention_seconds", roundUpToSeconds(retention));
+    }
+    return transport.fetchJson(Request.create("PUT", "archive").withJson(body));
+  }
+
+  /** Needs the root token. A later restore from that archive loses history. */
+  public JsonNode disableArchive() {
+    return transport.fetchJson(Request.create("DELETE", "archive"));
+  }
+
+  /** Has a node read every object that a restore would need, which can take long. */
+  public JsonNode verifyArchive() {
+    getArchive(); // An unreachable cluster fails within the usual timeout.
+    return transport
+        .withTimeout(VERIFY_TIMEOUT)
+        .fetchJson(Request.create("POST", "archive", "verify").withoutRepeat());
+  }
+
+  /** Declares that nobody disabled the archive after the restore's end times. */
+  public JsonNode confirmArchiveComplete() {
+    return confirmRestore("archive_complete");
+  }
+
+  /** Declares that effects may have followed the restore's end times, so old work is withheld. */
+  public JsonNode confirmHistoryLost() {
+    return confirmRestore("history_lost");
+  }
+
+  private JsonNode confirmRestore(String declaration) {
+    return transport.fetchJson(
+        Request.create("POST", "recovery", "confirm").withJson(Map.of("declaration", declaration)));
   }
 
   public JsonNode listTokens() {

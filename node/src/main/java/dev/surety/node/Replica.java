@@ -27,6 +27,14 @@ public interface Replica extends LogListener {
   /** Returns the fields that the state machine knows. Thread-safe. */
   ReplicaStatus.Builder getStatus();
 
+  /** Tells the leader of {@code term} the values of its {@code ArchivedLog}. Thread-safe. */
+  default void reportArchived(long term, long archivedIndex, long uploadStartNs) {}
+
+  /** Returns whether the leader has asked for an upload since the last call. Thread-safe. */
+  default boolean takeUploadRequest() {
+    return false;
+  }
+
   /** Closes the stored state, after the log is closed. */
   void closeState();
 

@@ -15,6 +15,7 @@ import dev.surety.protocol.Event;
 import dev.surety.protocol.PartitionRequest;
 import dev.surety.protocol.PartitionResponse;
 import dev.surety.protocol.ReadRequest;
+import dev.surety.protocol.ReplicaStatus;
 import dev.surety.raft.SnapshotPolicy;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -202,6 +203,21 @@ final class TestCluster implements AutoCloseable {
       acknowledgedIds.clear();
       marked.forEach((stream, ids) -> acknowledgedIds.put(stream, new ArrayList<>(ids)));
     };
+  }
+
+  /** Expects the events of a cluster that this one is restored from. */
+  void adoptAcknowledgedEvents(TestCluster old) {
+    old.acknowledgedIds.forEach((stream, ids) -> acknowledgedIds.put(stream, new ArrayList<>(ids)));
+    eventCount = old.eventCount;
+  }
+
+  /** Returns each partition's highest applied index on any node. */
+  Map<Integer, Long> findAppliedIndexes() {
+    return nodes.keySet().stream()
+        .flatMap(id -> getNode(id).status().getLocalStatus().getReplicasList().stream())
+        .collect(
+            Collectors.toMap(
+                ReplicaStatus::getPartition, ReplicaStatus::getAppliedIndex, Math::max));
   }
 
   void waitUntilReady() {

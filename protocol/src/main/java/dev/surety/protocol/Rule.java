@@ -99,6 +99,8 @@ public enum Rule {
   RECOVERY_BOUNDS(2),
   /** Work from before a recovery that lost history is never sent. Replaces the rules above. */
   WITHHELD_WORK(3),
+  /** The metadata has the archive's settings, and a cluster can be created from an archive. */
+  ARCHIVE_SETTINGS(3),
 
   // Tokens and the cluster.
 

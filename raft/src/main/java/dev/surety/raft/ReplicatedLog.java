@@ -1,6 +1,7 @@
 package dev.surety.raft;
 
 import dev.surety.raft.proto.LogPosition;
+import java.nio.file.Path;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,15 @@ public interface ReplicatedLog extends AutoCloseable {
    * LogListener#onCommitted}. Fails if leadership cannot be confirmed by a quorum.
    */
   CompletableFuture<Void> awaitReadBarrier();
+
+  /**
+   * Reads the delivered entries from {@code firstIndex}, or from the first that the log still has,
+   * until they exceed {@code maxBytes}.
+   */
+  CompletableFuture<DeliveredEntries> readDelivered(long firstIndex, long maxBytes);
+
+  /** Calls {@link LogListener#saveSnapshot} for a snapshot that the caller owns. */
+  CompletableFuture<Long> exportSnapshot(Path directory);
 
   /** Returns the node id of the leader as far as this replica knows, or null. */
   @Nullable String getLeaderId();

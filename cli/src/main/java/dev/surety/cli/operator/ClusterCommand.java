@@ -110,6 +110,7 @@ public final class ClusterCommand {
             .valueStream()
             .filter(partition -> partition.path("available").asBoolean())
             .count();
+    ArchiveCommand.printConfirmationNotice(output, cluster.path("archive"));
     if (cluster.path("awaits_disk_confirmation").asBoolean()) {
       output.printLine(
           "Every provider is paused, because most disks cannot be told from old images after a reboot.");
@@ -121,6 +122,7 @@ public final class ClusterCommand {
         cluster,
         List.of(
             createColumn("Cluster", "cluster_id"),
+            createColumn("Archive", "archive/state"),
             new Column<>(
                 "Partitions", c -> availableCount + " of " + partitions.size() + " available"),
             new Column<>(

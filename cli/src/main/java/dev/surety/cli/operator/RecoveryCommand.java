@@ -2,7 +2,9 @@ package dev.surety.cli.operator;
 
 import static dev.surety.cli.operator.Output.createColumn;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.surety.cli.operator.Converters.TextConverter;
+import dev.surety.client.AdminClient;
 import dev.surety.client.Selection;
 import java.io.IOException;
 import java.util.List;
@@ -12,8 +14,40 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Records an operator's declarations after a restore or a forced recovery. */
-@Command(name = "recovery", description = "Confirm timers after a restore or a forced recovery.")
+@Command(
+    name = "recovery",
+    description = "Confirm a restore from the archive, or timers after a recovery.")
 public final class RecoveryCommand {
+  @Command(
+      name = "confirm",
+      description = {
+        "Declare whether the archive was complete, so that a restored cluster goes on.",
+        "Needs the root token. `surety providers resume` follows it."
+      })
+  void confirmRestore(
+      @Mixin Connection connection,
+      @Option(
+              names = "--archive-complete",
+              description = "Nobody disabled the archive after the end times of the restore.")
+          boolean isComplete,
+      @Option(
+              names = "--history-lost",
+              description = "Effects may have followed the archive's end. Old work is withheld.")
+          boolean isLost)
+      throws IOException {
+    if (isComplete == isLost) {
+      throw connection.createUsageError("give either --archive-complete or --history-lost");
+    }
+    connection.runCommand(
+        (client, output) -> {
+          AdminClient admin = client.getAdmin();
+          JsonNode status = isLost ? admin.confirmHistoryLost() : admin.confirmArchiveComplete();
+          output.printResult(
+              status,
+              () -> output.printNotice("Confirmed. Providers stay paused until you resume them"));
+        });
+  }
+
   @Command(
       name = "confirm-timers",
       description = {

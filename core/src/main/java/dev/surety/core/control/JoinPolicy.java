@@ -84,7 +84,13 @@ record JoinPolicy(ControllerOptions options) {
                 "This node has no data, and waits to hear from node '%s' whether the cluster exists"
                     .formatted(id)));
       }
-
+      NodeStatus own = observed.nodes().getOrDefault(options.nodeId(), status);
+      if (!status.getRestoreSource().equals(own.getRestoreSource())) {
+        return List.of(
+            new DelayJoin(
+                "Node '%s' has another --restore-from, --restore-until or --test-copy; give every node the same"
+                    .formatted(id)));
+      }
       command.addMembers(status.getMember());
     }
     if (command.getPartitionCount() == 0) {

@@ -58,6 +58,9 @@ public final class MetadataRules {
 
   /** Returns the version with which {@code command} is proposed. A new cluster skips old ones. */
   public static int selectFeatureVersion(ClusterMetadata state, MetadataCommand command) {
+    if (command.hasAdoptRestoredMetadata()) {
+      return command.getAdoptRestoredMetadata().getConfiguration().getFeatureVersion();
+    }
     if (state.getVersion() > 0 || !command.hasCreateCluster()) {
       return FeatureVersions.getCommitted(state.getConfiguration());
     }
@@ -80,6 +83,9 @@ public final class MetadataRules {
   }
 
   private static ClusterMetadata changeState(ClusterMetadata state, MetadataCommand command) {
+    if (command.hasAdoptRestoredMetadata()) {
+      return ArchiveRules.adoptRestored(state, command.getAdoptRestoredMetadata());
+    }
     if (state.getVersion() == 0
         && !command.hasCreateCluster()
         && !command.hasRecordRecovery()
@@ -107,6 +113,7 @@ public final class MetadataRules {
         }
       }
       case SET_PROVIDER_PAUSED -> {
+        ArchiveRules.checkResume(state, command.getSetProviderPaused());
         RestoreRules.recordResume(next, command);
         ProviderRules.setPaused(next, command.getSetProviderPaused());
       }
@@ -133,7 +140,12 @@ public final class MetadataRules {
           MemberRules.raiseFeatureVersion(next, command.getRaiseFeatureVersion());
       case START_MOVE -> MemberRules.startMove(next, command.getStartMove());
       case FINISH_MOVE -> MemberRules.finishMove(next, command.getFinishMove());
-      case COMMAND_NOT_SET -> throw new InvalidInputException("The metadata command is empty");
+      case ENABLE_ARCHIVE -> ArchiveRules.enableArchive(next, command);
+      case DISABLE_ARCHIVE -> ArchiveRules.disableArchive(next);
+      case ADVANCE_ARCHIVE -> ArchiveRules.advanceArchive(next, command.getAdvanceArchive());
+      case CONFIRM_RESTORE -> ArchiveRules.confirmRestore(next, command.getConfirmRestore());
+      case ADOPT_RESTORED_METADATA, COMMAND_NOT_SET ->
+          throw new InvalidInputException("The metadata command is empty");
     }
     if (recordsOrigins) {
       OriginRules.recordOperatorChanges(state.getConfiguration(), next, command);
@@ -146,7 +158,7 @@ public final class MetadataRules {
   }
 
   /** The configuration and each changed provider take the new version of the whole state. */
-  private static ClusterMetadata assignVersions(ClusterMetadata old, ClusterMetadata.Builder next) {
+  static ClusterMetadata assignVersions(ClusterMetadata old, ClusterMetadata.Builder next) {
     long version = next.getVersion() + 1;
     ClusterConfiguration before = old.getConfiguration();
     if (!next.getConfiguration().equals(before)) {
@@ -218,6 +230,7 @@ public final class MetadataRules {
     // No disk may have the entries of the last moves.
     state.getPartitionsBuilderList().forEach(each -> each.clearVotersTerm().clearVotersIndex());
     state.getMetadataGroupBuilder().clearVotersTerm().clearVotersIndex();
+    ArchiveRules.endHistory(state);
   }
 
   /** A group without a surviving replica starts again, empty. */

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.surety.harness.provider.MockProviderServer;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -114,6 +115,18 @@ public final class LocalCluster implements AutoCloseable {
                   START_TIMEOUT.toSeconds(),
                   findReadinessProblem().orElse("timeout"),
                   options.directory().resolve("logs")));
+    }
+  }
+
+  /** Returns once a restore from the archive at {@code url} would be exact. */
+  public void enableArchive(String url) {
+    String body = JsonNodeFactory.instance.objectNode().put("url", url).toString();
+    client.sendJson("PUT", "/v1/archive", body.getBytes(StandardCharsets.UTF_8));
+    if (!Waits.waitUntil(
+        START_TIMEOUT, () -> client.getJson("/v1/archive").hasNonNull("exact_from"))) {
+      throw new ClusterException(
+          "The archive is not active after %d s: %s"
+              .formatted(START_TIMEOUT.toSeconds(), client.getJson("/v1/archive").path("errors")));
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.surety.harness.cluster;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.PrintWriter;
 import java.net.URI;
 import java.nio.file.Path;
@@ -9,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 
 /** {@code surety cluster up}. */
@@ -56,8 +58,24 @@ public final class UpCommand implements Runnable {
   @Option(names = "--tls", description = "Use TLS, with certificates that it creates in DIR/tls.")
   boolean tls;
 
+  @Option(
+      names = "--archive",
+      paramLabel = "URL",
+      description = "Enable the archive in this directory or s3://BUCKET/PREFIX.")
+  @Nullable String archiveUrl;
+
+  @Option(
+      names = "--restore-from",
+      paramLabel = "URL",
+      description = "Create the cluster from this archive, in a --data without nodes' data.")
+  @Nullable String restoreUrl;
+
   @Override
   public void run() {
+    if (archiveUrl != null && restoreUrl != null) {
+      throw new ParameterException(
+          command.commandLine(), "omit --archive: a restored cluster continues --restore-from");
+    }
     PrintWriter out = command.commandLine().getOut();
     var options =
         new ClusterOptions(
@@ -67,10 +85,17 @@ public final class UpCommand implements Runnable {
         Path jar = connectorsJar.toAbsolutePath();
         cluster.getNodes().forEach(node -> node.getSpec().setOption("--connectors", jar));
       }
+      if (restoreUrl != null) {
+        String url = resolveUrl(restoreUrl);
+        cluster.getNodes().forEach(node -> node.getSpec().setOption("--restore-from", url));
+      }
       out.printf(
           "Starting %d nodes and %d workers in %s%n", nodeCount, workerCount, options.directory());
       cluster.limitCompilersOnFewCores();
       cluster.start();
+      if (archiveUrl != null) {
+        cluster.enableArchive(resolveUrl(archiveUrl));
+      }
       for (URI nodeUrl : cluster.getClient().getNodeUrls()) {
         out.println("  Node:       " + nodeUrl);
       }
@@ -80,8 +105,26 @@ public final class UpCommand implements Runnable {
         out.println("  CA file:    " + cluster.getCaFile());
       }
       out.println("  Processes:  " + cluster.getManifestFile());
+      if (restoreUrl != null) {
+        printRestore(cluster.getClient().getJson("/v1/archive"), out);
+      }
       out.println("The cluster is ready. Ctrl-C stops it.");
       reportExits(cluster, out);
+    }
+  }
+
+  private static String resolveUrl(String url) {
+    return url.contains("://") ? url : Path.of(url).toAbsolutePath().normalize().toString();
+  }
+
+  private static void printRestore(JsonNode archive, PrintWriter out) {
+    if (archive.path("awaits_confirmation").asBoolean()) {
+      for (JsonNode group : archive.at("/restore/groups")) {
+        out.printf(
+            "  Restored:   %s until %s%n",
+            group.path("group").asText(), group.path("ends_at").asText());
+      }
+      out.println("Nothing is processed or sent until `surety recovery confirm`.");
     }
   }
 

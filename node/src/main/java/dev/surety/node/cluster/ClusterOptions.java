@@ -5,6 +5,7 @@ import dev.surety.core.control.ControllerOptions;
 import dev.surety.protocol.CreateCluster;
 import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.Member;
+import dev.surety.protocol.RestoreSource;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param configurationFile null without a file
  * @param survivorIds the nodes of a forced recovery; empty in a normal start
  * @param replaceAfter how long a member is unreachable before its replicas are rebuilt elsewhere
+ * @param restoreSource the archive from which a new cluster is created; null for an empty one
  */
 public record ClusterOptions(
     Member member,
@@ -28,7 +30,8 @@ public record ClusterOptions(
     @Nullable Integer partitionCount,
     @Nullable ConfigurationFile configurationFile,
     List<String> survivorIds,
-    Duration replaceAfter) {
+    Duration replaceAfter,
+    @Nullable RestoreSource restoreSource) {
   public ClusterOptions {
     member = member.toBuilder().setFeatureVersion(FeatureVersions.LATEST).build();
   }

@@ -4,6 +4,7 @@ import dev.surety.core.control.ClusterController;
 import dev.surety.core.control.ControlAction;
 import dev.surety.core.control.ControllerOptions;
 import dev.surety.core.metadata.Groups;
+import dev.surety.protocol.CreateCluster;
 import dev.surety.protocol.FinishMove;
 import dev.surety.protocol.MetadataCommand;
 import dev.surety.raft.KnownVoters;
@@ -24,6 +25,12 @@ public final class ControllerRunner {
   private static final Logger LOG = LoggerFactory.getLogger(ControllerRunner.class);
   private static final CompletableFuture<?> IDLE = CompletableFuture.completedFuture(null);
 
+  /** Turns the controller's plan of a new cluster into the command that creates it. */
+  public interface Creator {
+    /** Returns null while the command is being prepared. Does not block. */
+    @Nullable MetadataCommand prepareCreation(CreateCluster creation);
+  }
+
   private record VoterChange(Set<String> voterIds, CompletableFuture<?> result) {}
 
   private final ClusterController controller;
@@ -31,6 +38,7 @@ public final class ControllerRunner {
   private final MetadataClient metadata;
   private final ReplicaSet replicas;
   private final NodeHealth health;
+  private final Creator creator;
   private final Map<Integer, VoterChange> voterChanges = new HashMap<>();
   private CompletableFuture<?> proposals = IDLE;
   private Map<String, String> sickReasons = Map.of();
@@ -40,7 +48,9 @@ public final class ControllerRunner {
       ClusterView view,
       MetadataClient metadata,
       ReplicaSet replicas,
-      NodeHealth health) {
+      NodeHealth health,
+      Creator creator) {
+    this.creator = creator;
     controller = new ClusterController(options);
     this.view = view;
     this.metadata = metadata;
@@ -71,8 +81,12 @@ public final class ControllerRunner {
             startVoterChange(group, voterIds, log -> log.changeVoters(voterIds));
         case ControlAction.ConfirmMove move ->
             startVoterChange(move.group(), move.voterIds(), log -> confirmMove(log, move));
-        case ControlAction.ProposeCommand(MetadataCommand command) -> {
-          if (mayPropose) {
+        case ControlAction.ProposeCommand(MetadataCommand planned) -> {
+          MetadataCommand command =
+              planned.hasCreateCluster()
+                  ? creator.prepareCreation(planned.getCreateCluster())
+                  : planned;
+          if (mayPropose && command != null) {
             logCommand(command);
             proposals = CompletableFuture.allOf(proposals, metadata.proposeLocally(command));
           }

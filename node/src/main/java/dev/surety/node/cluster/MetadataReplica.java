@@ -159,6 +159,7 @@ public final class MetadataReplica implements Replica {
         .setLeading(leadingTerm > 0)
         .setTerm(leadingTerm)
         .setAppliedIndex(appliedIndex)
+        .setConfigurationVersion(state.getVersion())
         .setStoredBytes(state.getSerializedSize());
   }
 

@@ -6,6 +6,7 @@ import dev.surety.core.metadata.RestoreRules;
 import dev.surety.core.time.ClusterClock;
 import dev.surety.node.StatusService;
 import dev.surety.node.storage.DiskMonitor;
+import dev.surety.protocol.ArchiveProgress;
 import dev.surety.protocol.ClusterMetadata;
 import dev.surety.protocol.ControlStatus;
 import dev.surety.protocol.Member;
@@ -40,6 +41,7 @@ public final class NodeHealth implements StatusService {
   private volatile ControlStatus control = ControlStatus.getDefaultInstance();
   private volatile Map<String, String> sickReasons = Map.of();
   private volatile @Nullable SurvivorDisk survivorDisk;
+  private volatile @Nullable ArchiveProgress archiveProgress;
   private volatile boolean isRecoveryUnfinished;
   private volatile boolean joined;
   private volatile boolean stopping;
@@ -72,6 +74,7 @@ public final class NodeHealth implements StatusService {
             .setReachable(true)
             .setBootId(bootId)
             .setStartedAtMs(System.currentTimeMillis());
+    Optional.ofNullable(options.restoreSource()).ifPresent(status::setRestoreSource);
     constantFields = status.mergeFrom(recoveryFields).build();
   }
 
@@ -97,6 +100,10 @@ public final class NodeHealth implements StatusService {
 
   public void setSurvivorDisk(SurvivorDisk description) {
     survivorDisk = description;
+  }
+
+  public void setArchiveProgress(@Nullable ArchiveProgress progress) {
+    archiveProgress = progress;
   }
 
   public void setRecoveryUnfinished(boolean isUnfinished) {
@@ -150,6 +157,7 @@ public final class NodeHealth implements StatusService {
             .addAllRegisteringProcessors(registeringProcessors.get())
             .addAllWorkers(workers.get());
     Optional.ofNullable(survivorDisk).ifPresent(status::setSurvivorDisk);
+    Optional.ofNullable(archiveProgress).ifPresent(status::setArchive);
     for (ReplicaStatus replica : statuses) {
       if (replica.getPartition() == Groups.METADATA) {
         status.setMetadataReplica(replica);

@@ -71,12 +71,12 @@ public final class ReplicaSet implements AutoCloseable {
     this.failures = failures;
   }
 
-  @Nullable Replica getReplica(int group) {
+  public @Nullable Replica getReplica(int group) {
     Entry entry = entries.get(group);
     return entry == null ? null : entry.replica;
   }
 
-  @Nullable ReplicatedLog getLog(int group) {
+  public @Nullable ReplicatedLog getLog(int group) {
     Entry entry = entries.get(group);
     return entry == null ? null : entry.log;
   }

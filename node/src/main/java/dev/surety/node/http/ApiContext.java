@@ -54,7 +54,8 @@ public record ApiContext(
   /** Logs who made {@code change}, because it belongs to no stream that could record it. */
   public CompletableFuture<ClusterMetadata> auditChange(
       Exchange exchange, CompletableFuture<MetadataResponse> change) {
-    return auditCompletion(exchange, change.thenApply(ApiContext::requireMetadata));
+    return auditCompletion(exchange, change.thenApply(ApiContext::requireMetadata))
+        .thenCompose(new ArchivedChanges(backend.metadata(), backend.status())::awaitArchived);
   }
 
   /** Completes once every partition has answered without an error. */

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.surety.core.memory.PartitionMemory;
 import dev.surety.core.partition.Partition;
+import dev.surety.core.port.ArchivedLog;
 import dev.surety.core.port.LeaderLog;
 import dev.surety.node.ScrubbedReplica;
 import dev.surety.node.storage.CorruptStateException;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -56,6 +58,7 @@ final class PartitionReplica implements ScrubbedReplica {
   private final AtomicLong commitCount = new AtomicLong();
   private final AtomicLong commitNs = new AtomicLong();
   private final AtomicLong commandCount = new AtomicLong();
+  private final AtomicBoolean isUploadRequested = new AtomicBoolean();
   private volatile @Nullable RocksStore store;
   private volatile long receivedIndex;
   private volatile long configurationVersion;
@@ -63,6 +66,7 @@ final class PartitionReplica implements ScrubbedReplica {
 
   // These belong to the partition's thread. A replica may be elected before it has its log.
   private @Nullable ReplicatedLog log;
+  private @Nullable TermLog termLog;
   private long electedTerm;
   private int queuedBytes;
 
@@ -134,9 +138,25 @@ final class PartitionReplica implements ScrubbedReplica {
         .setCommitCount(commitCount.get())
         .setCommitNs(commitNs.get())
         .setCommandCount(commandCount.get())
+        .setConfigurationVersion(configurationVersion) // First, so that the index includes it.
         .setAppliedIndex(receivedIndex)
-        .setConfigurationVersion(configurationVersion)
         .setStoredBytes(current == null ? 0 : current.getStoredBytes());
+  }
+
+  @Override
+  public void reportArchived(long term, long archivedIndex, long uploadStartNs) {
+    runtime.postTask(
+        _ -> {
+          if (termLog != null && termLog.term == term) {
+            termLog.archivedIndex = archivedIndex;
+            termLog.uploadStartNs = uploadStartNs;
+          }
+        });
+  }
+
+  @Override
+  public boolean takeUploadRequest() {
+    return isUploadRequested.getAndSet(false);
   }
 
   @Override
@@ -322,7 +342,8 @@ final class PartitionReplica implements ScrubbedReplica {
     if (!partition.applyDeferredStep()) {
       runtime.postTask(this::startLeadingIfElected);
     } else {
-      partition.startLeading(electedTerm, new TermLog(log, electedTerm));
+      termLog = new TermLog(log, electedTerm);
+      partition.startLeading(electedTerm, termLog);
       leadingTerm = electedTerm;
       observer.onStatusChange();
     }
@@ -342,10 +363,12 @@ final class PartitionReplica implements ScrubbedReplica {
     }
   }
 
-  private final class TermLog implements LeaderLog {
+  private final class TermLog implements LeaderLog, ArchivedLog {
     private final ReplicatedLog replicatedLog;
     private final long term;
     private String lastReadFailure = "";
+    private long archivedIndex;
+    private long uploadStartNs = Long.MIN_VALUE;
 
     TermLog(ReplicatedLog replicatedLog, long term) {
       this.replicatedLog = replicatedLog;
@@ -361,6 +384,26 @@ final class PartitionReplica implements ScrubbedReplica {
     @Override
     public void sendChanges(FlushedChanges changes) {
       changeSender.sendChanges(changes, replicatedLog.getVoterIds());
+    }
+
+    @Override
+    public ArchivedLog getArchivedLog() {
+      return this;
+    }
+
+    @Override
+    public long getArchivedIndex() {
+      return archivedIndex;
+    }
+
+    @Override
+    public long getUploadStartNs() {
+      return uploadStartNs;
+    }
+
+    @Override
+    public void requestUpload() {
+      isUploadRequested.set(true);
     }
 
     /** The entries before the barrier are already in the task queue when it completes. */

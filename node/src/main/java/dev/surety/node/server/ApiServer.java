@@ -11,6 +11,7 @@ import dev.surety.node.http.OpenApiRoute;
 import dev.surety.node.http.RequestMetrics;
 import dev.surety.node.http.Route;
 import dev.surety.node.http.Router;
+import dev.surety.node.http.cluster.ArchiveRoutes;
 import dev.surety.node.http.cluster.CertificateMetrics;
 import dev.surety.node.http.cluster.ClusterRoutes;
 import dev.surety.node.http.cluster.MetricsRoute;
@@ -62,6 +63,7 @@ public final class ApiServer implements AutoCloseable {
     routes.addAll(new RecoveryRoutes(api).listRoutes());
     routes.addAll(new ProviderRoutes(api).listRoutes());
     routes.addAll(new ClusterRoutes(api).listRoutes());
+    routes.addAll(new ArchiveRoutes(api).listRoutes());
     routes.addAll(new TokenRoutes(api).listRoutes());
     routes.addAll(new ConsoleRoutes().listRoutes());
     routes.add(new MetricsRoute(api, registry).createRoute());

@@ -14,6 +14,9 @@ import dev.surety.node.Replica;
 import dev.surety.node.RequestRouter;
 import dev.surety.node.StatusService;
 import dev.surety.node.WorkerRegistry;
+import dev.surety.node.archive.ArchiveAgent;
+import dev.surety.node.archive.ArchiveRestorer;
+import dev.surety.node.archive.SnapshotTransfers;
 import dev.surety.node.cluster.ClusterOptions;
 import dev.surety.node.cluster.ClusterView;
 import dev.surety.node.cluster.ControllerRunner;
@@ -119,6 +122,8 @@ public final class ClusterAgent implements AutoCloseable {
   private final SoleReplicaCheck soleReplicas;
   private final RestoreRecorder restores;
   private final ForcedRecovery forcedRecovery;
+  private final ArchiveRestorer restorer;
+  private final ArchiveAgent archive;
   private final HealthProbes probes;
   private final ControllerRunner controller;
   private final RegistrationUpdater registrations;
@@ -238,8 +243,13 @@ public final class ClusterAgent implements AutoCloseable {
             () -> RestoreRecorder.hasOnlyUncheckedCopies(raft));
     router = new PartitionRouter(nodeId, partitions, view::getLeaderId, raft.getNetwork(), clock);
     soleReplicas = new SoleReplicaCheck(options, process.bootId(), raft, view, metadata, replicas);
+    var transfers = new SnapshotTransfers(directory.getTransferDirectory(), storage);
+    restorer = new ArchiveRestorer(options, raft, view, transfers, failures);
+    archive = new ArchiveAgent(nodeId, clock, metadata, view, replicas, transfers, failures);
+    raft.setRetention(archive::getRetainedIndex);
     controller =
-        new ControllerRunner(options.createControllerOptions(), view, metadata, replicas, health);
+        new ControllerRunner(
+            options.createControllerOptions(), view, metadata, replicas, health, restorer);
     registrations = new RegistrationUpdater(nodeId, view, metadata);
 
     copy.addListener(next -> partitions.applyMetadata(next, router));
@@ -291,6 +301,7 @@ public final class ClusterAgent implements AutoCloseable {
     repeatTask(supervisorThread, SUPERVISE_INTERVAL, this::superviseNode);
     repeatTask(controllerThread, ClusterController.INTERVAL, this::runController);
     scrubber.start();
+    archive.start(health::setArchiveProgress, this::requestGossip);
   }
 
   /**
@@ -342,6 +353,8 @@ public final class ClusterAgent implements AutoCloseable {
     supervisorThread.close();
     controllerThread.close();
     scrubber.close();
+    restorer.close();
+    archive.close();
     replicas.close();
     evidenceFile.close();
     permits.close();
@@ -393,7 +406,8 @@ public final class ClusterAgent implements AutoCloseable {
         && uptime.compareTo(CREATION_DELAY) < 0) {
       return "This node has no data, and waits for a member of its cluster to dial it";
     }
-    String reason = controller.runController(nowNs);
+    ClusterMetadata current = copy.get();
+    String reason = restorer.advanceRestore(current, controller.runController(nowNs));
     reason = reason != null ? reason : restores.findAwaitedMember(uptime);
     return reason != null ? reason : soleReplicas.advanceCheck(copy.get(), uptime);
   }

@@ -8,6 +8,7 @@ import dev.surety.node.cluster.ClusterOptions;
 import dev.surety.node.cluster.HostPorts;
 import dev.surety.node.http.ApiOptions;
 import dev.surety.protocol.Member;
+import dev.surety.protocol.RestoreSource;
 import dev.surety.raft.DiskOptions;
 import dev.surety.raft.PeerTls;
 import dev.surety.raft.RaftNodeOptions;
@@ -166,6 +167,8 @@ public final class NodeCommand implements Callable<Integer> {
       description = "A memory file system that outlives the process. Default: ${DEFAULT-VALUE}.")
   private Path witnessDirectory = Path.of("/dev/shm");
 
+  @Mixin private RestoreOptions restore;
+
   @Mixin private TransportOptions transport;
 
   @Override
@@ -217,7 +220,8 @@ public final class NodeCommand implements Callable<Integer> {
                 : ProviderConfiguration.read(configurationFile, connectors),
             parseSurvivors(peerAddresses),
             Duration.ofMillis(
-                parseOption("--replace-after", () -> Units.parseDurationMs(replaceAfter))));
+                parseOption("--replace-after", () -> Units.parseDurationMs(replaceAfter))),
+            parseRestoreSource());
     return new NodeOptions(
         dataDirectory,
         cluster,
@@ -241,6 +245,14 @@ public final class NodeCommand implements Callable<Integer> {
             .withSecrets(tokens::getTokens)
             .withTls(tls)
             .withDisk(new DiskOptions(witnessDirectory, isRestored));
+  }
+
+  private @Nullable RestoreSource parseRestoreSource() {
+    try {
+      return restore.parseSource(isRestored || !survivorIds.isEmpty());
+    } catch (IllegalArgumentException e) {
+      throw new OptionException(String.valueOf(e.getMessage()), e);
+    }
   }
 
   private SortedMap<String, String> parsePeers() {

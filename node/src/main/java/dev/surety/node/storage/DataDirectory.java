@@ -81,6 +81,11 @@ public final class DataDirectory implements AutoCloseable {
     return root.resolve("evidence");
   }
 
+  /** Has the snapshots that are on their way to or from the archive. */
+  public Path getTransferDirectory() {
+    return root.resolve("transfer");
+  }
+
   public Path getRaftDirectory() {
     return root.resolve("raft");
   }

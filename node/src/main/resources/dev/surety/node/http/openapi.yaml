@@ -390,6 +390,36 @@ components:
         disk_full: {type: [boolean, "null"], description: The disk has too little space for appends}
         scrubbed_at: {$ref: "#/components/schemas/Time"}
         rebuild_count: {type: [integer, "null"], description: Damaged replicas that this process discarded}
+    EndTimes:
+      type: array
+      items: {type: object, required: [group, ends_at], properties: {group: {type: string}, ends_at: {type: string, description: The start of the upload with the group's last entry}}}
+    Archive:
+      type: object
+      required: [state, awaits_confirmation, test_copy, groups, errors]
+      properties:
+        state: {enum: [disabled, starting, active]}
+        url: {type: [string, "null"]}
+        retention_seconds: {type: [integer, "null"]}
+        exact_from: {type: [string, "null"], description: From this time a restore to the archive's end is exact}
+        awaits_confirmation: {type: boolean, description: "The cluster was restored, and processes and sends nothing until POST /v1/recovery/confirm"}
+        test_copy: {type: boolean}
+        groups:
+          type: array
+          items:
+            type: object
+            required: [group, lag_ms, base_snapshot_at]
+            properties:
+              group: {type: string}
+              lag_ms: {type: [integer, "null"], description: "For how long an entry has waited under the present leader, or null if no leader reports"}
+              base_snapshot_at: {type: [string, "null"]}
+        errors: {type: array, items: {type: object, required: [node, message], properties: {node: {type: string}, message: {type: string}}}}
+        restore:
+          description: The last restore from an archive
+          type: object
+          required: [loss_reason, groups]
+          properties:
+            loss_reason: {type: [string, "null"], description: Why it lost history whatever is declared}
+            groups: {$ref: "#/components/schemas/EndTimes"}
     Cluster:
       type: object
       required: [cluster_id, nodes, partitions, workers, processors]
@@ -399,6 +429,7 @@ components:
         cluster_id: {type: string}
         recovery_count: {type: integer}
         feature_version: {type: integer, description: The committed version}
+        archive: {$ref: "#/components/schemas/Archive"}
         awaits_disk_confirmation: {type: boolean, description: "Most disks may be old images, so every provider is paused until an operator resumes one"}
         nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
         partitions:
@@ -946,6 +977,63 @@ paths:
                 account_limit: {$ref: "#/components/schemas/LimitChange"}
                 target_limit: {$ref: "#/components/schemas/LimitChange"}
       responses: *providerResponses
+  /v1/archive:
+    get:
+      operationId: getArchive
+      summary: The archive's state, and each group's lag
+      x-scope: read
+      responses: &archiveResponses
+        "200": {description: The archive, content: {application/json: {schema: {$ref: "#/components/schemas/Archive"}}}}
+        default: *problem
+    put:
+      operationId: enableArchive
+      summary: Enable the archive, or change its retention. Needs the root token
+      x-scope: admin
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [url]
+              properties:
+                url: {type: string, description: "An absolute directory that all nodes share, or s3://BUCKET/PREFIX?endpoint=URL&region=NAME"}
+                retention_seconds: {type: integer, minimum: 1, description: "Default: unchanged, or 7 days"}
+      responses: *archiveResponses
+    delete:
+      operationId: disableArchive
+      summary: Let effects go on without the archive. Needs the root token
+      x-scope: admin
+      responses: *archiveResponses
+  /v1/archive/verify:
+    post:
+      operationId: verifyArchive
+      summary: Read and check every object that a restore would need. Damage gives 409
+      x-scope: admin
+      responses:
+        "200":
+          description: A restore would work
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [base_bytes, entry_count, entry_bytes, loss_reason, groups]
+                properties:
+                  base_bytes: {type: integer}
+                  entry_count: {type: integer}
+                  entry_bytes: {type: integer}
+                  loss_reason: {type: [string, "null"], description: Why a restore would lose history}
+                  groups: {$ref: "#/components/schemas/EndTimes"}
+        default: *problem
+  /v1/recovery/confirm:
+    post:
+      operationId: confirmRestore
+      summary: Declare whether the archive of a restore was complete. Needs the root token
+      x-scope: admin
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object, required: [declaration], properties: {declaration: {enum: [archive_complete, history_lost]}}}}}
+      responses: *archiveResponses
   /v1/cluster:
     get:
       operationId: getCluster

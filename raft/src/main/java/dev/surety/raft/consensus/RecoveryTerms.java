@@ -4,10 +4,14 @@ import dev.surety.raft.CorruptLogException;
 import java.io.UncheckedIOException;
 
 /** A forced recovery moves the term to the next multiple of 2^32, which marks all older logs. */
-final class RecoveryTerms {
+public final class RecoveryTerms {
   private static final long STEP = 1L << 32;
 
   private RecoveryTerms() {}
+
+  public static long getFirstTerm(int recoveryCount) {
+    return recoveryCount * STEP;
+  }
 
   static long computeNextTerm(long term) {
     return (term / STEP + 1) * STEP;

@@ -9,6 +9,7 @@ import dev.surety.raft.ReplicatedLog;
 import dev.surety.raft.RestoreRecord;
 import dev.surety.raft.SnapshotPolicy;
 import dev.surety.raft.StartMode;
+import dev.surety.raft.consensus.RecoveryTerms;
 import dev.surety.raft.consensus.VoteFloor;
 import dev.surety.raft.net.PeerTransport;
 import dev.surety.raft.proto.DiskCondition;
@@ -44,6 +45,7 @@ import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -173,6 +175,14 @@ public final class RaftNode implements AutoCloseable {
   /** Tells a stopping replica which peers could not answer its next disk check. */
   public void setHungDiskCheck(Predicate<String> check) {
     hasHungDisk = check;
+  }
+
+  /**
+   * Keeps each group's entries from the index that {@code getRetainedIndex} returns, as long as the
+   * log is within four times its retained size. {@link Long#MAX_VALUE} keeps none.
+   */
+  public void setRetention(ToLongFunction<String> getRetainedIndex) {
+    compactor.setRetention(getRetainedIndex);
   }
 
   /** Names the cluster that this node's data belongs to. Disk checks fail between clusters. */
@@ -426,6 +436,21 @@ public final class RaftNode implements AutoCloseable {
   public void importSnapshot(String groupId, long index, LogListener listener) throws IOException {
     try (var _ = claimClosedGroup(groupId)) {
       openStorage(groupId).importSnapshot(context.options().nodeId(), index, listener);
+    }
+  }
+
+  /**
+   * Moves the durable files of {@code directory} into a closed replica without data, as its
+   * snapshot at {@code index}. Every initial voter of the group must get the same state.
+   *
+   * @param recoveryCount selects a term above those of all earlier recoveries
+   */
+  public void seedSnapshot(
+      String groupId, List<String> voterIds, int recoveryCount, long index, Path directory)
+      throws IOException {
+    try (var _ = claimClosedGroup(groupId)) {
+      openStorage(groupId)
+          .seedSnapshot(voterIds, RecoveryTerms.getFirstTerm(recoveryCount), index, directory);
     }
   }
 

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,9 @@ public final class LogCompactor {
    * While a snapshot is being sent the log may grow by this factor: the follower needs the rest.
    */
   private static final int TRANSFER_GROWTH_FACTOR = 32;
+
+  /** The log may grow by this factor for the entries that the node's owner retains. */
+  private static final int RETENTION_GROWTH_FACTOR = 4;
 
   /** Passes for which the log is still kept after a transfer, while the follower reads it. */
   private static final int CATCH_UP_PASS_COUNT = 30;
@@ -40,6 +44,7 @@ public final class LogCompactor {
   private final Map<String, Integer> failedPassCounts = new HashMap<>();
 
   private long releasedSequence;
+  private volatile ToLongFunction<String> getRetainedIndex = _ -> Long.MAX_VALUE;
 
   public LogCompactor(
       LogStore store,
@@ -52,6 +57,10 @@ public final class LogCompactor {
     this.replicas = replicas;
     this.snapshotsDirectory = snapshotsDirectory;
     this.retainedSegmentCount = retainedSegmentCount;
+  }
+
+  public void setRetention(ToLongFunction<String> function) {
+    getRetainedIndex = function;
   }
 
   /** Runs about once a second; never while a replica is being added or its data deleted. */
@@ -88,15 +97,28 @@ public final class LogCompactor {
 
   private long findLastExpiredSequence() {
     long sequence = store.getLastSequence() - retainedSegmentCount;
-    long minSequence = store.getLastSequence() - TRANSFER_GROWTH_FACTOR * retainedSegmentCount;
     for (Map.Entry<String, Hold> hold : holds.entrySet()) {
-      GroupLog log = store.getGroup(hold.getKey());
-      while (sequence > Math.max(0, minSequence)
-          && log.findPinningIndex(sequence) >= hold.getValue().index()) {
-        sequence--;
+      sequence =
+          retainEntries(sequence, hold.getKey(), hold.getValue().index(), TRANSFER_GROWTH_FACTOR);
+    }
+    for (String groupId : replicas.keySet()) {
+      long index = getRetainedIndex.applyAsLong(groupId);
+      if (index != Long.MAX_VALUE) {
+        sequence = retainEntries(sequence, groupId, Math.max(1, index), RETENTION_GROWTH_FACTOR);
       }
     }
     return Math.max(0, sequence);
+  }
+
+  /** Lowers {@code expiredSequence} until the group's entries from {@code index} are after it. */
+  private long retainEntries(long expiredSequence, String groupId, long index, int growthFactor) {
+    long minSequence = Math.max(0, store.getLastSequence() - growthFactor * retainedSegmentCount);
+    GroupLog log = store.getGroup(groupId);
+    long sequence = expiredSequence;
+    while (sequence > minSequence && log.findPinningIndex(sequence) >= index) {
+      sequence--;
+    }
+    return sequence;
   }
 
   private void releaseSegments(GroupLog log, long sequence) throws IOException {

@@ -2,12 +2,14 @@ package dev.surety.raft.replica;
 
 import static dev.surety.raft.replica.ReplicaLoop.getNowNs;
 
+import dev.surety.raft.DeliveredEntries;
 import dev.surety.raft.EntryListener;
 import dev.surety.raft.KnownVoters;
 import dev.surety.raft.LogListener;
 import dev.surety.raft.ReplicatedLog;
 import dev.surety.raft.StartMode;
 import dev.surety.raft.consensus.ConsensusPorts;
+import dev.surety.raft.consensus.LogEntry;
 import dev.surety.raft.consensus.Quorums;
 import dev.surety.raft.consensus.RaftCore;
 import dev.surety.raft.consensus.RaftMessage;
@@ -25,12 +27,16 @@ import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -313,6 +319,34 @@ public final class Replica implements ReplicatedLog {
   @Override
   public CompletableFuture<Void> awaitReadBarrier() {
     return startCall(result -> core.startRead(result, getNowNs()));
+  }
+
+  @Override
+  public CompletableFuture<DeliveredEntries> readDelivered(long firstIndex, long maxBytes) {
+    return callCore(
+        _ -> {
+          long startIndex = Math.max(firstIndex, core.getLog().getBaseIndex() + 1);
+          List<LogEntry> entries = new ArrayList<>();
+          long byteCount = 0;
+          for (long index = startIndex;
+              index <= core.getDeliveredIndex() && byteCount < maxBytes;
+              index++) {
+            entries.add(writes.readEntry(index));
+            byteCount += entries.getLast().getSize();
+          }
+          NavigableMap<Long, ByteBuffer> proposals = new TreeMap<>();
+          entries.stream()
+              .filter(entry -> !entry.hasVoters())
+              .forEach(entry -> proposals.put(entry.index(), entry.payload().duplicate()));
+          return new DeliveredEntries(
+              startIndex, startIndex + entries.size() - 1, proposals, core.getDeliveredIndex());
+        });
+  }
+
+  @Override
+  public CompletableFuture<Long> exportSnapshot(Path directory) {
+    return callCore(_ -> snapshotTaker.startSaving(core, directory))
+        .thenCompose(Function.identity());
   }
 
   @Override

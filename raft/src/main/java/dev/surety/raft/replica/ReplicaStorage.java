@@ -197,6 +197,20 @@ public record ReplicaStorage(LogStore store, GroupLog log, SnapshotStore snapsho
     saveSnapshot(soleVoterId, LogPositions.of(term, index), listener);
   }
 
+  /** The replica counts as stored only after the last step, so a crash allows a repetition. */
+  public void seedSnapshot(List<String> voterIds, long term, long index, Path directory)
+      throws IOException {
+    Path target = snapshots.beginSave();
+    for (Path file : DurableFiles.listDirectory(directory)) {
+      Files.move(file, target.resolve(file.getFileName()));
+    }
+    DurableFiles.syncPath(target);
+    snapshots.finishSave(
+        LogPositions.of(term, index), Voters.newBuilder().addAllNodeIds(voterIds).build());
+    log.updateState(
+        state -> state.setTerm(term).setCheckedDamageId(store.describeDisk().damageId()));
+  }
+
   private void saveSnapshot(String soleVoterId, LogPosition position, LogListener listener)
       throws IOException {
     listener.saveSnapshot(snapshots.beginSave(), position.getIndex()).join();

@@ -97,7 +97,7 @@ final class SnapshotTaker {
   }
 
   /** Saves nothing while the listener loads a snapshot from the leader. */
-  private CompletableFuture<Long> startSaving(RaftCore core, Path directory) {
+  CompletableFuture<Long> startSaving(RaftCore core, Path directory) {
     return core.getDeliveredIndex() < core.getLog().getBaseIndex()
         ? CompletableFuture.completedFuture(0L)
         : listener.saveSnapshot(directory, core.getDeliveredIndex());

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import dev.surety.core.record.WireNames;
 import dev.surety.core.restore.RestorePolicy;
 import dev.surety.node.RequestRouter;
+import dev.surety.node.archive.ArchiveStatus;
 import dev.surety.node.http.ClusterStatistics;
 import dev.surety.node.http.Json;
 import dev.surety.protocol.ClusterMetadata;
@@ -41,6 +42,9 @@ record ClusterJson(
         "feature_version", FeatureVersions.getCommitted(metadata.getConfiguration()));
     json.writeBooleanField(
         "awaits_disk_confirmation", metadata.getConfiguration().getAwaitsDiskConfirmation());
+    json.writeObjectFieldStart("archive");
+    ArchiveJson.writeStatus(json, ArchiveStatus.mergeStatuses(metadata, statuses));
+    json.writeEndObject();
     Json.writeObjects(json, "nodes", metadata.getMembersList(), this::writeNode);
     Json.writeObjects(
         json,

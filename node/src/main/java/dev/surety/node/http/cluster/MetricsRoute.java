@@ -88,6 +88,7 @@ public final class MetricsRoute {
     if (!registered) {
       registered = true;
       registerNodeMeters();
+      new ArchiveMetrics(api.backend(), registry).registerMeters();
       registry.getPrometheusRegistry().register((Collector) this::collectEffectLatency);
     }
     // A partition that did not answer keeps its last figures, so that no counter decreases.

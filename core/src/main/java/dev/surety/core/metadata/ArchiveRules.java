@@ -1,0 +1,180 @@
+package dev.surety.core.metadata;
+
+import dev.surety.core.restore.RestorePolicy;
+import dev.surety.protocol.AdvanceArchive;
+import dev.surety.protocol.ArchiveConfiguration;
+import dev.surety.protocol.ArchiveRestore;
+import dev.surety.protocol.ArchiveSettings;
+import dev.surety.protocol.ClusterConfiguration;
+import dev.surety.protocol.ClusterMetadata;
+import dev.surety.protocol.ConfirmRestore;
+import dev.surety.protocol.CreateCluster;
+import dev.surety.protocol.MetadataCommand;
+import dev.surety.protocol.Placement;
+import dev.surety.protocol.Recovery;
+import dev.surety.protocol.Rule;
+import dev.surety.protocol.SetProviderPaused;
+import org.jspecify.annotations.Nullable;
+
+/** Enables and disables the archive, and creates a cluster from one. Pure functions. */
+public final class ArchiveRules {
+  private ArchiveRules() {}
+
+  static void enableArchive(ClusterMetadata.Builder state, MetadataCommand command) {
+    if (!Rule.ARCHIVE_SETTINGS.holdsAt(command.getFeatureVersion())) {
+      throw MetadataRules.createConflict(
+          "An archive needs feature version 3. Finish upgrading the nodes");
+    }
+    if (state.getConfiguration().getArchive().getTestCopy()) {
+      throw MetadataRules.createConflict(
+          "A test copy has the id of the cluster that it copies, so it cannot have an archive");
+    }
+    ArchiveSettings settings = command.getEnableArchive();
+    if (!state.hasArchive()) {
+      state.setArchive(settings.toBuilder().clearHistoryNumber().clearExactFromMs());
+    } else if (state.getArchive().getUrl().equals(settings.getUrl())) {
+      state.getArchiveBuilder().setRetentionMs(settings.getRetentionMs());
+    } else {
+      throw MetadataRules.createConflict(
+          "The cluster archives to %s. Run `surety archive disable` first"
+              .formatted(state.getArchive().getUrl()));
+    }
+  }
+
+  static void disableArchive(ClusterMetadata.Builder state) {
+    if (state.hasArchive()) {
+      state.clearArchive().getConfigurationBuilder().getArchiveBuilder().clearBarrier();
+    }
+  }
+
+  static void advanceArchive(ClusterMetadata.Builder state, AdvanceArchive command) {
+    ArchiveSettings settings = state.getArchive();
+    if (!state.hasArchive() || !settings.getRequestId().equals(command.getRequestId())) {
+      return;
+    }
+    if (settings.getHistoryNumber() == 0) {
+      state.getArchiveBuilder().setHistoryNumber(command.getHistoryNumber());
+    } else if (command.getStartBarrier()) {
+      state.getConfigurationBuilder().getArchiveBuilder().setBarrier(true);
+    } else if (settings.getExactFromMs() == 0) {
+      state.getArchiveBuilder().setExactFromMs(command.getExactFromMs());
+    }
+  }
+
+  /**
+   * A recovery from disks uses log indexes again, so it needs a new history. The barrier stays on:
+   * until the new history exists, a restore would take the old one for complete.
+   */
+  static void endHistory(ClusterMetadata.Builder state) {
+    ClusterConfiguration configuration = state.getConfiguration();
+    if (state.hasArchive()) {
+      state
+          .getArchiveBuilder()
+          .setRequestId(
+              "recovery-%s-%s"
+                  .formatted(configuration.getRecoveryCount(), configuration.getRecoveryId()))
+          .clearHistoryNumber()
+          .clearExactFromMs();
+    }
+    if (configuration.getArchive().getAwaitsConfirmation()) {
+      state.getConfigurationBuilder().getArchiveBuilder().clearAwaitsConfirmation();
+    }
+  }
+
+  static void checkResume(ClusterMetadata state, SetProviderPaused command) {
+    if (!command.getPaused() && state.getConfiguration().getArchive().getAwaitsConfirmation()) {
+      throw MetadataRules.createConflict(
+          "The cluster was restored from an archive. First run `surety recovery confirm` with"
+              + " --archive-complete or --history-lost");
+    }
+  }
+
+  static void confirmRestore(ClusterMetadata.Builder state, ConfirmRestore command) {
+    ClusterConfiguration configuration = state.getConfiguration();
+    boolean isLost = RestorePolicy.getLossyCount(configuration) == configuration.getRecoveryCount();
+    if (!state.hasArchiveRestore()) {
+      throw MetadataRules.createConflict("The cluster was not restored from an archive");
+    }
+    if (isLost && !command.getHistoryLost()) {
+      String reason = state.getArchiveRestore().getLossReason();
+      throw MetadataRules.createConflict(
+          "The last recovery has lost history%s. Confirm it with --history-lost"
+              .formatted(reason.isEmpty() ? "" : ": " + reason));
+    }
+    if (!isLost && command.getHistoryLost()) {
+      if (!configuration.getArchive().getAwaitsConfirmation()) {
+        throw MetadataRules.createConflict(
+            "The archive was already declared complete, and work has continued from it");
+      }
+      recordLoss(state);
+    }
+    state.getConfigurationBuilder().getArchiveBuilder().clearAwaitsConfirmation();
+  }
+
+  private static void recordLoss(ClusterMetadata.Builder state) {
+    state
+        .getConfigurationBuilder()
+        .setLossyRecoveryCount(state.getConfiguration().getRecoveryCount());
+    TokenRules.markUnconfirmed(state);
+  }
+
+  /** The result is the same on the new cluster's empty state, and on the archived one. */
+  static ClusterMetadata adoptRestored(ClusterMetadata state, ClusterMetadata restored) {
+    return restored.getConfiguration().getRecoveryCount()
+            > state.getConfiguration().getRecoveryCount()
+        ? restored
+        : state;
+  }
+
+  /**
+   * Returns the first metadata of a cluster that continues an archive. To an old data directory it
+   * is a forced recovery, which refuses it.
+   *
+   * @param archived the metadata at its cut, with the newest configuration of any group
+   * @param creation has the new members and metadata voters
+   * @param recovery has the count, the id and the new members' disks
+   * @param settings null for a test copy
+   */
+  public static ClusterMetadata createRestored(
+      ClusterMetadata archived,
+      CreateCluster creation,
+      Recovery recovery,
+      ArchiveRestore restore,
+      @Nullable ArchiveSettings settings) {
+    ClusterMetadata.Builder state =
+        archived.toBuilder()
+            .clearMembers()
+            .addAllMembers(creation.getMembersList())
+            .clearPartitions()
+            .addAllPartitions(
+                PlacementPolicy.placePartitions(
+                    creation.getMembersList(), archived.getPartitionsCount()))
+            .setMetadataGroup(
+                Placement.newBuilder().addAllReplicaIds(creation.getMetadataVoterIdsList()))
+            .clearPartitionsStarted()
+            .clearRemovedMemberIds()
+            .clearRestoredDiskIds()
+            .clearSoleStartIds()
+            .clearUnprovedStartIds()
+            .addRecoveries(recovery.toBuilder().setBaseVersion(archived.getVersion()))
+            .setArchiveRestore(restore);
+    MetadataRules.startRecovery(state, recovery.getRecoveryCount());
+    state
+        .clearArchive()
+        .getConfigurationBuilder()
+        .setRecoveryId(recovery.getId())
+        .setLossyRecoveryCount(RestorePolicy.getLossyCount(archived.getConfiguration()))
+        .setArchive(
+            ArchiveConfiguration.newBuilder()
+                .setAwaitsConfirmation(true)
+                .setBarrier(settings != null)
+                .setTestCopy(settings == null));
+    if (settings != null) {
+      state.setArchive(settings);
+    }
+    if (!restore.getLossReason().isEmpty()) {
+      recordLoss(state);
+    }
+    return MetadataRules.assignVersions(ClusterMetadata.getDefaultInstance(), state);
+  }
+}

@@ -1,0 +1,115 @@
+package dev.surety.node.archive;
+
+import dev.surety.archive.Archive;
+import dev.surety.archive.ArchiveException;
+import dev.surety.archive.ArchiveWriter;
+import dev.surety.archive.Upload;
+import dev.surety.archive.proto.Cut;
+import dev.surety.archive.proto.History;
+import dev.surety.archive.proto.Run;
+import dev.surety.core.metadata.Groups;
+import dev.surety.core.port.Clock;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** This process's run in one history of the archive. Thread-safe. */
+final class ArchiveSession implements ArchiveWriter.Listener, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ArchiveSession.class);
+
+  /**
+   * The completed uploads.
+   *
+   * @param lastStartNs by the node's monotonic clock
+   * @param archivedIndexes by group, in the archive's numbering
+   */
+  record Uploads(
+      long count, long byteCount, long lastStartNs, Map<Integer, Long> archivedIndexes) {}
+
+  private final Archive archive;
+  private final History history;
+  private final Clock clock;
+  private final ArchiveWriter writer;
+  private volatile Uploads uploads = new Uploads(0, 0, Long.MIN_VALUE, Map.of());
+  private volatile String error = "";
+  private volatile @Nullable ArchiveException fence;
+
+  /** Makes no request. */
+  ArchiveSession(Archive archive, History history, Run run, Clock clock) {
+    this.archive = archive;
+    this.history = history;
+    this.clock = clock;
+    writer = archive.startWriter(history, run, this);
+  }
+
+  Archive archive() {
+    return archive;
+  }
+
+  History history() {
+    return history;
+  }
+
+  ArchiveWriter writer() {
+    return writer;
+  }
+
+  /**
+   * Returns what the archive adds to the indexes of a Raft log. A restored partition continues from
+   * its cut, but the metadata group is created before the cuts are known, and starts at 1.
+   */
+  long getIndexOffset(int group) {
+    return group == Groups.METADATA
+        ? history.getCutsOrDefault(group, Cut.getDefaultInstance()).getIndex()
+        : 0;
+  }
+
+  Uploads getUploads() {
+    return uploads;
+  }
+
+  /** Returns why the upload in flight has failed so far, or an empty string. */
+  String getError() {
+    return error;
+  }
+
+  @Nullable ArchiveException getFence() {
+    return fence;
+  }
+
+  @Override
+  public void onUpload(Upload upload) {
+    // In this order, a pause between the two readings makes the start earlier.
+    long startNs = clock.getMonotonicNs() - (System.nanoTime() - upload.startNanos());
+    Uploads previous = uploads;
+    uploads =
+        new Uploads(
+            previous.count() + 1,
+            previous.byteCount() + upload.byteCount(),
+            startNs,
+            upload.archivedIndexes());
+    if (!error.isEmpty()) {
+      LOG.info("Uploads to the archive have resumed");
+      error = "";
+    }
+  }
+
+  @Override
+  public void onRetry(Exception cause) {
+    if (error.isEmpty()) {
+      LOG.atWarn().addKeyValue("cause", cause).log("Cannot upload to the archive");
+    }
+    error = "Cannot upload: " + cause;
+  }
+
+  @Override
+  public void onFenced(ArchiveException cause) {
+    fence = cause;
+  }
+
+  @Override
+  public void close() {
+    writer.close();
+  }
+}

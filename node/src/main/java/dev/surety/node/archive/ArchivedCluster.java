@@ -1,0 +1,114 @@
+package dev.surety.node.archive;
+
+import dev.surety.archive.Archive;
+import dev.surety.archive.RestoreReader;
+import dev.surety.archive.proto.History;
+import dev.surety.core.metadata.Groups;
+import dev.surety.core.metadata.MetadataRules;
+import dev.surety.node.cluster.MetadataReplica;
+import dev.surety.node.storage.StorageFiles;
+import dev.surety.protocol.ClusterConfiguration;
+import dev.surety.protocol.ClusterMetadata;
+import dev.surety.protocol.Command;
+import dev.surety.protocol.CommandBatch;
+import dev.surety.protocol.FeatureVersions;
+import dev.surety.protocol.MetadataCommand;
+import dev.surety.protocol.MetadataResponse;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
+
+/**
+ * The cluster as a history's cuts describe it.
+ *
+ * @param metadata has the newest configuration of any group
+ * @param lossReason why a restore to these cuts loses history, or empty
+ * @param nextRecoveryCount for the restore
+ */
+public record ArchivedCluster(ClusterMetadata metadata, String lossReason, int nextRecoveryCount) {
+  private static final Comparator<ClusterConfiguration> AGE_ORDER =
+      Comparator.comparingLong(ClusterConfiguration::getVersion);
+
+  /** Reads every entry after the bases. Blocks, and writes nothing to the archive. */
+  public static ArchivedCluster readCluster(Archive archive, History plan) throws IOException {
+    RestoreReader reader = archive.openReader(plan);
+    ClusterMetadata.Builder metadata = readMetadataBase(reader).toBuilder();
+    Map<Integer, ClusterConfiguration> configurations = new TreeMap<>();
+    for (int group : plan.getGroupsList()) {
+      configurations.put(
+          group, ClusterConfiguration.parseFrom(reader.getBase(group).getAttributes()));
+    }
+    reader.readEntries(
+        plan.getGroupsList(),
+        (group, entry) -> {
+          if (group == Groups.METADATA) {
+            MetadataResponse response =
+                MetadataRules.applyCommand(
+                    metadata.build(), MetadataCommand.parseFrom(entry.getData()));
+            if (response.hasMetadata()) {
+              metadata.clear().mergeFrom(response.getMetadata());
+            }
+            return;
+          }
+          for (Command command : CommandBatch.parseFrom(entry.getData()).getCommandsList()) {
+            if (command.hasConfigure()) {
+              configurations.merge(group, command.getConfigure(), BinaryOperator.maxBy(AGE_ORDER));
+            }
+          }
+        });
+    configurations.put(Groups.METADATA, metadata.getConfiguration());
+    ClusterConfiguration newest = Collections.max(configurations.values(), AGE_ORDER);
+    FeatureVersions.requireSupported("The archive", newest.getFeatureVersion());
+
+    long recordedNumber = metadata.getArchive().getHistoryNumber();
+    long newestNumber =
+        plan.getNumber() > 0
+            ? plan.getNumber() - 1
+            : Objects.requireNonNull(archive.findNewestHistory()).getNumber();
+    // Each history that the archived metadata does not know may have used one more count.
+    long usedCount = metadata.getConfiguration().getRecoveryCount() + newestNumber - recordedNumber;
+    return new ArchivedCluster(
+        metadata.setConfiguration(newest).build(),
+        findLossReason(archive, plan, recordedNumber, configurations),
+        Math.toIntExact(Math.max(usedCount, newest.getRecoveryCount()) + 1));
+  }
+
+  private static ClusterMetadata readMetadataBase(RestoreReader reader) throws IOException {
+    Path directory = Files.createTempDirectory("surety-metadata");
+    try {
+      reader.downloadBase(Groups.METADATA, directory);
+      return MetadataReplica.readSnapshot(directory);
+    } finally {
+      StorageFiles.deleteDirectory(directory);
+    }
+  }
+
+  /** An earlier restore counts too, if it ended before its metadata was archived. */
+  private static String findLossReason(
+      Archive archive,
+      History plan,
+      long recordedNumber,
+      Map<Integer, ClusterConfiguration> configurations)
+      throws IOException {
+    History history = plan;
+    while (!history.hasUntilTimeMs() && history.getParentNumber() > recordedNumber) {
+      history = archive.readHistory(history.getParentNumber());
+    }
+    if (history.hasUntilTimeMs()) {
+      return "the restore ends at " + Instant.ofEpochMilli(history.getUntilTimeMs());
+    }
+    return configurations.entrySet().stream()
+        .filter(entry -> !entry.getValue().getArchive().getBarrier())
+        .map(entry -> Groups.getName(entry.getKey()))
+        .map(name -> "the archive of " + name + " ends while effects did not wait for it")
+        .findFirst()
+        .orElse("");
+  }
+}

@@ -1,0 +1,75 @@
+package dev.surety.node.archive;
+
+import dev.surety.archive.proto.Base;
+import dev.surety.archive.proto.Batch;
+import dev.surety.archive.proto.Cut;
+import dev.surety.raft.DeliveredEntries;
+import dev.surety.raft.ReplicatedLog;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Objects;
+import java.util.concurrent.ExecutionException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds where a new leader continues the archive, and whether its log has every archived entry.
+ * Only a group whose disks are old copies lacks one. Its log may since have grown past the cut, so
+ * the last archived entries are compared too.
+ */
+record LogCheck(ArchiveSession session, int group, ReplicatedLog log) {
+  /**
+   * Indexes are those of the Raft log.
+   *
+   * @param cutIndex negative if the archive cannot restore the group yet
+   * @param lacksEntries the archive has a committed entry that the group has lost
+   */
+  record Result(long cutIndex, long deliveredIndex, @Nullable Base base, boolean lacksEntries) {}
+
+  /** Blocks. Fails unless the replica still leads. */
+  Result runCheck() throws IOException, InterruptedException, ExecutionException {
+    long offset = session.getIndexOffset(group);
+    Cut cut = session.archive().readCuts(session.history()).get(group);
+    Base base = session.archive().findNewestBase(session.history(), group);
+    // Afterwards, what a later leader has uploaded cannot be among the results above.
+    log.awaitReadBarrier().get();
+    long deliveredIndex = log.readDelivered(1, 0).get().deliveredIndex();
+    long cutIndex = cut == null ? -1 : cut.getIndex() - offset;
+    boolean lacksEntries =
+        cutIndex > deliveredIndex
+            || (base != null && base.getIndex() - offset > deliveredIndex)
+            || (cut != null && !hasLastEntries(cut.getIndex(), offset));
+    return new Result(cutIndex, deliveredIndex, base, lacksEntries);
+  }
+
+  /** Compares the archived indexes back to the last proposal, as far as both logs have them. */
+  private boolean hasLastEntries(long archivedIndex, long offset)
+      throws IOException, InterruptedException, ExecutionException {
+    Batch batch = null;
+    for (long index = archivedIndex; index > offset; index--) {
+      DeliveredEntries own = log.readDelivered(index - offset, 1).get();
+      if (own.firstIndex() != index - offset) {
+        return true;
+      }
+      if (batch == null || index < batch.getFirstIndex()) {
+        batch = session.archive().findBatch(session.history(), group, index);
+      }
+      if (batch == null) {
+        return true;
+      }
+      ByteBuffer ownData = own.proposals().get(index - offset);
+      ByteBuffer archivedData = findData(batch, index);
+      if (ownData != null || archivedData != null) {
+        return Objects.equals(ownData, archivedData);
+      }
+    }
+    return true;
+  }
+
+  private static @Nullable ByteBuffer findData(Batch batch, long index) {
+    return batch.getEntriesList().stream()
+        .filter(entry -> entry.getIndex() == index)
+        .map(entry -> entry.getData().asReadOnlyByteBuffer())
+        .findAny()
+        .orElse(null);
+  }
+}

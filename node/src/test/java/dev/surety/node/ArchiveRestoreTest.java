@@ -1,0 +1,539 @@
+package dev.surety.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.protobuf.ByteString;
+import dev.surety.archive.Archive;
+import dev.surety.archive.ArchiveException;
+import dev.surety.archive.ArchiveWriter;
+import dev.surety.archive.Upload;
+import dev.surety.archive.proto.Batch;
+import dev.surety.archive.proto.Entry;
+import dev.surety.archive.proto.History;
+import dev.surety.client.AdminClient;
+import dev.surety.client.SuretyClient;
+import dev.surety.node.archive.ArchiveStatus;
+import dev.surety.protocol.ClusterConfiguration;
+import dev.surety.protocol.ClusterMetadata;
+import dev.surety.protocol.Command;
+import dev.surety.protocol.CommandBatch;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Real nodes archive to a directory, and are restored from it. */
+class ArchiveRestoreTest {
+  private static final String PROVIDERS =
+      """
+      providers:
+        payments:
+          connector: http
+          success: {statuses: [200]}
+          url: http://127.0.0.1:1/effects
+          contract: {request_lifetime: 1s}
+      """;
+
+  @TempDir Path directory;
+  private final List<TestCluster> clusters = new ArrayList<>();
+  private TestCluster cluster;
+  private String url;
+
+  @BeforeEach
+  void createCluster() throws IOException {
+    url = directory.resolve("archive").toString();
+    Files.writeString(directory.resolve("providers.yaml"), PROVIDERS);
+    cluster = addCluster();
+  }
+
+  @AfterEach
+  void closeClusters() {
+    clusters.forEach(TestCluster::stopAll);
+    clusters.forEach(TestCluster::close);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a b c,a b c", "a b c,a", "a,a b c d e"})
+  void restoresEveryEventAndTokenTwiceOnAnyNumberOfNodes(String oldIds, String newIds)
+      throws Exception {
+    startArchived(oldIds.split(" ", -1));
+    callAdmin(admin -> admin.createToken("reader", List.of("read"), null, null));
+    for (int round = 1; round <= 2; round++) {
+      appendArchivedEvents();
+      cluster.stopAll();
+      restoreCluster(newIds.split(" ", -1));
+
+      cluster.checkEvents("a");
+      assertThat(getMetadata().getTokensList()).singleElement().matches(it -> !it.getUnconfirmed());
+      assertThat(getMetadata().getConfiguration().getRecoveryCount()).isEqualTo(round);
+      assertThatThrownBy(() -> callAdmin(admin -> admin.setProviderPaused("payments", null, false)))
+          .hasMessageContaining("surety recovery confirm");
+      callAdmin(AdminClient::confirmArchiveComplete);
+      callAdmin(admin -> admin.setProviderPaused("payments", null, false));
+      assertThat(getMetadata().getConfiguration().getLossyRecoveryCount()).isZero();
+      assertThatThrownBy(() -> callAdmin(AdminClient::confirmHistoryLost))
+          .hasMessageContaining("already declared complete");
+    }
+    waitUntilActive();
+    assertThat(callAdmin(AdminClient::verifyArchive).hasNonNull("loss_reason")).isFalse();
+  }
+
+  @Test
+  void fencesAnOldClusterThatKeepsRunningAndRefusesItsRestart() throws Exception {
+    startArchived("a");
+    appendArchivedEvents();
+    TestCluster old = cluster;
+    restoreCluster("a");
+
+    takeFailure(old, "fenced");
+    old.startNode("a");
+    takeFailure(old, "fenced");
+    cluster.checkEvents("a");
+  }
+
+  @Test
+  void restoresATestCopyWithoutChangingTheArchive() throws Exception {
+    startArchived("a");
+    appendArchivedEvents();
+    cluster.stopAll();
+    List<Path> files = listArchiveFiles();
+    restoreCluster(new String[] {"a"}, "--test-copy");
+    callAdmin(AdminClient::confirmArchiveComplete);
+    cluster.appendEvents("a", 12);
+
+    cluster.checkEvents("a");
+    assertThat(getMetadata().getConfiguration().getArchive().getTestCopy()).isTrue();
+    assertThatThrownBy(() -> callAdmin(admin -> admin.enableArchive(url, null)))
+        .hasMessageContaining("test copy");
+    assertThat(listArchiveFiles()).isEqualTo(files);
+  }
+
+  @Test
+  void losesHistoryInARestoreToAnEarlierTime() throws Exception {
+    startArchived("a");
+    callAdmin(admin -> admin.createToken("reader", List.of("read"), null, null));
+    appendArchivedEvents();
+    Instant until = Instant.now();
+    Runnable forgetLaterEvents = cluster.markAcknowledgedEvents();
+    appendArchivedEvents();
+    forgetLaterEvents.run();
+    cluster.stopAll();
+    restoreCluster(new String[] {"a"}, "--restore-until=" + until);
+
+    cluster.checkEvents("a");
+    assertThat(getMetadata().getConfiguration().getLossyRecoveryCount()).isOne();
+    assertThat(getMetadata().getTokens(0).getUnconfirmed()).isTrue();
+    assertThatThrownBy(() -> callAdmin(AdminClient::confirmArchiveComplete))
+        .hasMessageContaining("--history-lost");
+    assertThat(callAdmin(AdminClient::confirmHistoryLost).path("awaits_confirmation").asBoolean())
+        .isFalse();
+  }
+
+  @Test
+  void continuesARestoreThatIsInterruptedAtEachStep() throws Exception {
+    startArchived("a");
+    appendArchivedEvents();
+    cluster.stopAll();
+    replaceCluster("a");
+    List<BooleanSupplier> steps =
+        List.of(
+            () -> cluster.getNode("a").metadata().getLeaderTerm() > 0,
+            () -> getMetadata().getVersion() > 0,
+            () -> cluster.getNode("a").status().getLocalStatus().getJoined());
+    for (BooleanSupplier step : steps) {
+      cluster.startNode("a", "--restore-from=" + url);
+      cluster.waitUntil("the restore has reached the step", step);
+      cluster.stopAll();
+    }
+    startNodes(new String[] {"a"}, "--restore-from=" + url);
+
+    cluster.checkEvents("a");
+    assertThat(getMetadata().getArchive().getHistoryNumber()).isEqualTo(2);
+  }
+
+  @Test
+  void refusesADamagedArchiveAndFencesNothing() throws Exception {
+    startArchived("a");
+    appendArchivedEvents();
+    Path largest =
+        Collections.max(
+            listArchiveFiles().stream().filter(file -> file.toString().contains("/log/")).toList(),
+            Comparator.comparingLong(file -> file.toFile().length()));
+    byte[] bytes = Files.readAllBytes(largest);
+    bytes[bytes.length / 2] ^= 1;
+    Files.write(largest, bytes);
+    assertThatThrownBy(() -> callAdmin(AdminClient::verifyArchive)).hasMessageContaining("damaged");
+
+    TestCluster restored = addCluster();
+    restored.startNode("a", "--restore-from=" + url);
+    takeFailure(restored, "the archive is damaged");
+    appendArchivedEvents();
+  }
+
+  @Test
+  void refusesToRestoreOverAnotherClustersData() throws Exception {
+    startArchived("a");
+    cluster.stopAll();
+    cluster.startNode("a", "--restore-from=" + url);
+    takeFailure(cluster, "needs an empty data directory");
+
+    startNodes(new String[] {"a"});
+    appendArchivedEvents();
+    cluster.checkEvents("a");
+  }
+
+  @Test
+  void continuesAfterARebootButExitsOnAnImageThatLacksArchivedEntries() throws Exception {
+    startArchived("a");
+    cluster.stopAll();
+    cluster.runScript("rm -r witnesses");
+    startNodes(new String[] {"a"});
+    appendArchivedEvents();
+    assertThat(getMetadata().getConfiguration().getUnprovedStartCount()).isOne();
+    assertThat(getMetadata().getConfiguration().getProviders(0).getPaused()).isFalse();
+    cluster.stopAll();
+
+    // A copy of a directory is recognized as one, so the archive is made newer than the disk.
+    try (Archive archive = Archive.openArchive(url)) {
+      addForeignEntry(archive, CommandBatch.newBuilder().setTimeMs(1));
+    }
+    // While the archive is unreachable, the log grows past the foreign entry.
+    cluster.runScript("rm -r witnesses && mv ../archive ../hidden");
+    startNodes(new String[] {"a"});
+    cluster.appendEvents("a", 60);
+    cluster.runScript("mv ../hidden ../archive");
+    takeFailure(cluster, "--restore-from " + url);
+  }
+
+  @Test
+  void startsANewHistoryAfterARecoveryFromCopiedDisks() throws Exception {
+    String[] ids = {"a", "b", "c"};
+    startArchived(ids);
+    cluster.stopAll();
+    cluster.runScript("mkdir copy && cp -a a b c copy");
+    Runnable forgetLaterEvents = cluster.markAcknowledgedEvents();
+    startNodes(ids);
+    appendArchivedEvents();
+    cluster.stopAll();
+    cluster.runScript("rm -r a b c && mv copy/* .");
+    forgetLaterEvents.run();
+    startNodes(ids, "--restore");
+    waitUntilActive();
+    assertThat(getMetadata().getArchive().getHistoryNumber()).isEqualTo(2);
+    appendArchivedEvents();
+    cluster.stopAll();
+    restoreCluster("a");
+
+    cluster.checkEvents("a");
+    assertThat(getMetadata().getConfiguration().getRecoveryCount()).isEqualTo(2);
+    assertThat(getMetadata().getConfiguration().getLossyRecoveryCount()).isOne();
+  }
+
+  @Test
+  void adoptsAConfigurationThatOnlyAPartitionHasArchived() throws Exception {
+    startArchived("a");
+    ClusterConfiguration.Builder newer =
+        getMetadata().getConfiguration().toBuilder().setVersion(1000);
+    newer.getProvidersBuilder(0).setVersion(1000).setCallTimeoutMs(12_345);
+    cluster.stopAll();
+    try (Archive archive = Archive.openArchive(url)) {
+      addForeignEntry(
+          archive,
+          CommandBatch.newBuilder()
+              .setFeatureVersion(newer.getFeatureVersion())
+              .setTimeMs(System.currentTimeMillis())
+              .addCommands(Command.newBuilder().setConfigure(newer)));
+    }
+    restoreCluster("a");
+
+    assertThat(getMetadata().getConfiguration().getProviders(0).getCallTimeoutMs())
+        .isEqualTo(12_345);
+  }
+
+  @Test
+  void createsNoClusterWhileTheNodesRestoreOptionsDiffer() throws Exception {
+    cluster.addPeers("a", "b");
+    cluster.startNode("a");
+    cluster.startNode("b", "--restore-from=" + url);
+
+    for (String id : List.of("a", "b")) {
+      cluster.waitUntil(
+          "the node names the difference",
+          () ->
+              String.valueOf(cluster.getNode(id).status().getNotReadyReason())
+                  .contains("another --restore-from"));
+    }
+    assertThat(getMetadata().getVersion()).isZero();
+  }
+
+  @Test
+  void deletesExpiredObjectsAndArchivesTheLastAppendsAtACleanStop() throws Exception {
+    startArchived("a");
+    appendArchivedEvents();
+    List<Path> oldBases =
+        listArchiveFiles().stream().filter(file -> file.toString().contains("/base")).toList();
+    callAdmin(AdminClient::disableArchive);
+    callAdmin(admin -> admin.enableArchive(url, Duration.ofSeconds(1)));
+    cluster.waitUntil(
+        "the old bases are deleted", () -> oldBases.stream().noneMatch(Files::exists));
+    cluster.appendEvents("a", 24);
+    cluster.stopAll();
+    restoreCluster("a");
+
+    assertThat(oldBases).isNotEmpty();
+    cluster.checkEvents("a");
+  }
+
+  /** Without the archive, these nodes would retain only the last 64 KiB of their log. */
+  @Test
+  void continuesFromTheRetainedLogAfterAShortOutage() throws Exception {
+    startArchived("a");
+    cluster.stopAll();
+    Instant outageStart = Instant.now();
+    cluster.runScript("mv ../archive ../hidden");
+    startNodes(new String[] {"a"});
+    cluster.appendEvents("a", 36);
+    Thread.sleep(Duration.ofSeconds(4)); // The log is compacted each second.
+    cluster.runScript("mv ../hidden ../archive");
+    cluster.waitUntil(
+        "the archive has caught up",
+        () ->
+            callAdmin(AdminClient::getArchive).findValues("lag_ms").stream()
+                .allMatch(lag -> lag.isNumber() && lag.asLong() == 0));
+
+    assertThat(callAdmin(AdminClient::getArchive).findValuesAsText("base_snapshot_at"))
+        .allMatch(time -> Instant.parse(time).isBefore(outageStart));
+  }
+
+  /** These nodes retain almost no log, so the outage exceeds its budget. */
+  @Test
+  void replacesTheLogWithABaseAfterAnOutageBeyondItsBudget() throws Exception {
+    startArchived("a");
+    cluster.stopAll();
+    cluster.runScript("mv ../archive ../hidden");
+    startNodes(new String[] {"a"});
+    assertThatThrownBy(
+            () -> callAdmin(admin -> admin.createToken("reader", List.of("read"), null, null)))
+        .hasMessageContaining("not in the archive yet");
+    cluster.appendEvents("a", 360);
+    Path firstSegment = listFiles(cluster.getDataDirectory("a").resolve("raft/wal")).getFirst();
+    cluster.waitUntil("the log is compacted", () -> !Files.exists(firstSegment));
+    assertThat(callAdmin(AdminClient::getArchive).path("errors")).isNotEmpty();
+    Instant outageEnd = Instant.now();
+    cluster.runScript("mv ../hidden ../archive");
+    appendArchivedEvents();
+    assertThat(callAdmin(AdminClient::getArchive).findValuesAsText("base_snapshot_at"))
+        .anyMatch(time -> Instant.parse(time).isAfter(outageEnd));
+    cluster.stopAll();
+    restoreCluster("a");
+
+    cluster.checkEvents("a");
+  }
+
+  @Test
+  void disablesAnUnreachableArchiveAndEnablesItAgainAsANewHistory() throws Exception {
+    startArchived("a");
+    cluster.stopAll();
+    cluster.runScript("mv ../archive ../hidden");
+    startNodes(new String[] {"a"});
+    assertThat(callAdmin(AdminClient::disableArchive).path("state").asText()).isEqualTo("disabled");
+    cluster.appendEvents("a", 12);
+    cluster.runScript("mv ../hidden ../archive");
+    callAdmin(admin -> admin.enableArchive(url, null));
+    waitUntilActive();
+    cluster.stopAll();
+    restoreCluster("a");
+
+    cluster.checkEvents("a");
+    callAdmin(AdminClient::confirmArchiveComplete);
+  }
+
+  @Test
+  void refusesBadUrlsForeignArchivesAndScopedTokens() throws Exception {
+    startArchived("a");
+    assertThatThrownBy(() -> callAdmin(admin -> admin.enableArchive(url + "2", null)))
+        .hasMessageContaining("surety archive disable");
+    cluster = addCluster();
+    startNodes(new String[] {"a"});
+    assertThatThrownBy(() -> callAdmin(admin -> admin.enableArchive(url, null)))
+        .hasMessageContaining("Use an empty directory");
+    assertThatThrownBy(() -> callAdmin(admin -> admin.enableArchive("relative", null)))
+        .hasMessageContaining("absolute directory");
+    assertThatThrownBy(() -> callAdmin(AdminClient::confirmHistoryLost))
+        .hasMessageContaining("not restored");
+    String token =
+        callAdmin(admin -> admin.createToken("operator", List.of("admin"), null, null))
+            .path("token")
+            .asText();
+    for (Function<AdminClient, JsonNode> call :
+        List.<Function<AdminClient, JsonNode>>of(
+            admin -> admin.enableArchive(url + "2", null),
+            AdminClient::disableArchive,
+            AdminClient::confirmArchiveComplete)) {
+      assertThatThrownBy(() -> callAdmin(token, call)).hasMessageContaining("root token");
+    }
+    assertThat(getMetadata().hasArchive()).isFalse();
+  }
+
+  /** Uploads the next entry of partition 0, as a run that these disks do not know. */
+  private void addForeignEntry(Archive archive, CommandBatch.Builder batch) throws IOException {
+    History history = Objects.requireNonNull(archive.findNewestHistory());
+    long index = Objects.requireNonNull(archive.readCuts(history).get(0)).getIndex() + 1;
+    var uploaded = new CompletableFuture<Upload>();
+    var listener =
+        new ArchiveWriter.Listener() {
+          @Override
+          public void onUpload(Upload upload) {
+            if (upload.archivedIndexes().getOrDefault(0, 0L) == index) {
+              uploaded.complete(upload);
+            }
+          }
+
+          @Override
+          public void onRetry(Exception cause) {
+            uploaded.completeExceptionally(cause);
+          }
+
+          @Override
+          public void onFenced(ArchiveException cause) {
+            uploaded.completeExceptionally(cause);
+          }
+        };
+    try (var writer = archive.startWriter(history, archive.joinHistory(history, "a"), listener)) {
+      writer.markArchived(0, index - 1);
+      ByteString data = batch.build().toByteString();
+      writer.offerBatch(
+          0,
+          Batch.newBuilder()
+              .setFirstIndex(index)
+              .setLastIndex(index)
+              .addEntries(Entry.newBuilder().setIndex(index).setData(data))
+              .build());
+      uploaded.join();
+    }
+  }
+
+  private TestCluster addCluster() throws IOException {
+    clusters.add(
+        new TestCluster(Files.createDirectories(directory.resolve("cluster-" + clusters.size()))));
+    return clusters.getLast();
+  }
+
+  private void replaceCluster(String... ids) throws IOException {
+    TestCluster old = cluster;
+    cluster = addCluster();
+    cluster.adoptAcknowledgedEvents(old);
+    if (ids.length > 1) {
+      cluster.addPeers(ids);
+    }
+  }
+
+  private void restoreCluster(String... ids) throws IOException {
+    replaceCluster(ids);
+    startNodes(ids, "--restore-from=" + url);
+  }
+
+  private void restoreCluster(String[] ids, String option) throws IOException {
+    replaceCluster(ids);
+    startNodes(ids, "--restore-from=" + url, option);
+  }
+
+  /** Some events precede the archive, so that only a base snapshot has them. */
+  private void startArchived(String... ids) throws IOException {
+    if (ids.length > 1) {
+      cluster.addPeers(ids);
+    }
+    startNodes(ids);
+    cluster.appendEvents("a", 24);
+    callAdmin(admin -> admin.enableArchive(url, null));
+    waitUntilActive();
+  }
+
+  private void startNodes(String[] ids, String... options) throws IOException {
+    List<String> arguments = new ArrayList<>(List.of(options));
+    arguments.add("--config=" + directory.resolve("providers.yaml"));
+    for (String id : ids) {
+      cluster.startNode(id, arguments.toArray(String[]::new));
+    }
+    cluster.waitUntilReady();
+  }
+
+  private void waitUntilActive() {
+    cluster.waitUntil(
+        "the archive is active", () -> getMetadata().getArchive().getExactFromMs() > 0);
+  }
+
+  private void appendArchivedEvents() {
+    cluster.appendEvents("a", 24);
+    cluster.checkEvents("a"); // The leaders have then published their applied indexes.
+    Map<Integer, Long> appliedIndexes = cluster.findAppliedIndexes();
+    cluster.waitUntil(
+        "the events are archived",
+        () -> {
+          var status =
+              ArchiveStatus.mergeStatuses(
+                  getMetadata(), cluster.getNode("a").status().collectStatuses().join());
+          return appliedIndexes.entrySet().stream()
+              .allMatch(it -> status.getProgress(it.getKey()).getArchivedIndex() >= it.getValue());
+        });
+  }
+
+  private static void takeFailure(TestCluster failing, String text) {
+    failing.waitUntil(
+        "a node exits",
+        () -> {
+          // An entry makes an idle node upload.
+          var _ = failing.getNode("a").metadata().readCurrentMetadata();
+          return !failing.failures.isEmpty();
+        });
+    failing.stopAll();
+    assertThat(failing.failures).allMatch(failure -> failure.contains(text));
+    failing.failures.clear();
+  }
+
+  private ClusterMetadata getMetadata() {
+    return cluster.getNode("a").metadata().getMetadata();
+  }
+
+  private JsonNode callAdmin(Function<AdminClient, JsonNode> call) {
+    return callAdmin("test-token", call);
+  }
+
+  private JsonNode callAdmin(String token, Function<AdminClient, JsonNode> call) {
+    try (SuretyClient client =
+        SuretyClient.builder("http://127.0.0.1:" + cluster.apiPorts.get("a"))
+            .token(token)
+            .build()) {
+      return call.apply(client.getAdmin());
+    }
+  }
+
+  private List<Path> listArchiveFiles() throws IOException {
+    return listFiles(Path.of(url));
+  }
+
+  private static List<Path> listFiles(Path root) throws IOException {
+    try (Stream<Path> paths = Files.walk(root)) {
+      return paths.filter(Files::isRegularFile).sorted().toList();
+    }
+  }
+}
