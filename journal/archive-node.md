@@ -38,3 +38,4 @@ whether one of them ended at an earlier time, and how many recovery counts they 
 `ArchiveRestoreIT` destroys three nodes' disks under load, restores them, and then restores onto two other nodes while the three keep running.
 Its first two runs did not finish in time. With the default `max_sender_pause` of 10 minutes, a doubt waits that long after a restore unless it can be resent under its key.
 I first shortened it only for keyless providers, but a key retention of 60 s does not outlast a restore either. The test now sets 10 s for all.
+It then passed with 3,346 obligations on five contracts, none of them `outcome_unknown`. An enabling, a verification and a restore also ran by hand against SeaweedFS.

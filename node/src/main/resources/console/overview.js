@@ -46,7 +46,8 @@ export async function renderOverview() {
  */
 function createArchiveLine({ archive }) {
   if (archive?.awaits_confirmation) {
-    const text = 'The cluster was restored from an archive. Nothing is processed or sent until: surety recovery confirm';
+    const text =
+      'The cluster was restored from an archive. Nothing is processed or sent until: surety recovery confirm';
     return createElement('p', 'panel warning', text);
   }
   if (archive?.test_copy) {
@@ -59,7 +60,11 @@ function createArchiveLine({ archive }) {
   const lag = lagsMs.length < archive.groups.length ? 'unknown' : `${(Math.max(...lagsMs) / 1000).toFixed(1)} s`;
   const state = archive.exact_from ? `a restore is exact from ${archive.exact_from}` : 'starting';
   const errors = archive.errors.map((error) => ` ${error.node}: ${error.message}`).join('');
-  return createElement('p', errors ? 'panel warning' : 'panel', `Archive ${archive.url}: ${state}. Lag: ${lag}.${errors}`);
+  return createElement(
+    'p',
+    errors ? 'panel warning' : 'panel',
+    `Archive ${archive.url}: ${state}. Lag: ${lag}.${errors}`,
+  );
 }
 
 /**
