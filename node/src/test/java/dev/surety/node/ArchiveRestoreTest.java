@@ -97,6 +97,35 @@ class ArchiveRestoreTest {
     assertThat(callAdmin(AdminClient::verifyArchive).hasNonNull("loss_reason")).isFalse();
   }
 
+  /** The restored cluster's metadata group has an index offset, which each new leader must use. */
+  @Test
+  void continuesTheArchiveThroughRestartsAndReplacedDisksOfARestoredCluster() throws Exception {
+    String[] ids = {"a", "b", "c"};
+    startArchived("a");
+    cluster.stopAll();
+    restoreCluster(ids);
+    callAdmin(AdminClient::confirmArchiveComplete);
+    cluster.waitUntil("the partitions have started", () -> getMetadata().getPartitionsStarted());
+    for (boolean losesDisk : List.of(false, true)) {
+      for (String id : ids) {
+        cluster.stopNode(id);
+        cluster.appendEvents(id.equals("a") ? "b" : "a", 24);
+        if (losesDisk) {
+          cluster.runScript("rm -r " + id);
+        }
+        startNodes(new String[] {id}, "--restore-from=" + url);
+        callAdmin(admin -> admin.createToken(id + losesDisk, List.of("read"), null, null));
+      }
+    }
+    appendArchivedEvents();
+    cluster.stopAll();
+    restoreCluster("a");
+
+    cluster.checkEvents("a");
+    assertThat(getMetadata().getTokensCount()).isEqualTo(6);
+    callAdmin(AdminClient::confirmArchiveComplete);
+  }
+
   @Test
   void fencesAnOldClusterThatKeepsRunningAndRefusesItsRestart() throws Exception {
     startArchived("a");
