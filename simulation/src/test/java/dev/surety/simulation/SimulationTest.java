@@ -74,6 +74,16 @@ class SimulationTest {
     assertThat(SimulatedCluster.runSeed(50022).counts()).isNotEmpty();
   }
 
+  @Test
+  void justifiesAnEarlyAbortAfterTheKeyWindowOpenedAgainWhileClocksDisagreed() {
+    assertThat(SimulatedCluster.runSeed(900001113).counts()).isNotEmpty();
+  }
+
+  @Test
+  void justifiesOutcomeUnknownOfACopyWithACachedErrorAndADecline() {
+    assertThat(SimulatedCluster.runSeed(25692).counts()).containsKey("restore/copy/failed");
+  }
+
   /** These seeds have reversed two builds or parked a stream without a cause. */
   @ParameterizedTest
   @ValueSource(

@@ -265,6 +265,8 @@ final class NodeProcess implements Clock {
       if (cluster.drawFault(0.02)) {
         cluster.isolateNode(node); // The reply arrives without a quorum.
       }
+    } else if (reply.getKind() == EvidenceKind.EVIDENCE_KIND_DECLINED) {
+      cluster.checker.recordDecline(call);
     }
     onEvidence.accept(reply);
   }

@@ -11,6 +11,7 @@ import dev.surety.core.state.StreamKeys;
 import dev.surety.core.store.MemoryStore;
 import dev.surety.protocol.AppendRequest;
 import dev.surety.protocol.AppendResponse;
+import dev.surety.protocol.Attempt;
 import dev.surety.protocol.CallKind;
 import dev.surety.protocol.Cause;
 import dev.surety.protocol.CommandBatch;
@@ -59,6 +60,9 @@ final class PromiseChecker {
 
     boolean abortWritten;
 
+    /** A lookup has reported a decline under its key. */
+    boolean hasDeclinedLookup;
+
     /** The process that received each proof of the effect. */
     final List<NodeProcess> witnesses = new ArrayList<>();
 
@@ -74,7 +78,7 @@ final class PromiseChecker {
     void handleLoss(String stream, int keptCount, List<StreamRecord> lostRecords);
   }
 
-  /** By idempotency key, the earliest date of the entry with the first attempt. */
+  /** By idempotency key, the earliest date of an entry with an attempt that began a doubt. */
   private final Map<String, Long> firstAttemptTimesMs = new HashMap<>();
 
   final TimeChecker time;
@@ -176,16 +180,26 @@ final class PromiseChecker {
     for (int index = 0; index < results.size(); index++) {
       if (results.get(index) instanceof CommandResult.AttemptStarted started) {
         var keys = new StreamKeys(batch.getCommands(index).getStream());
-        firstAttemptTimesMs.putIfAbsent(
-            machine
-                .getState()
-                .getRecord(keys, started.offset())
-                .getObligationRecorded()
-                .getIdempotencyKey(),
+        recordAttempt(
+            machine.getState(),
+            keys,
+            started.offset(),
             batch.getTimeMs() - batch.getTimeUncertaintyMs());
       }
     }
     return changedStreams;
+  }
+
+  /** While clocks disagree, an attempt that opens the key window again can predate the first. */
+  private void recordAttempt(PartitionState state, StreamKeys keys, long offset, long earliestMs) {
+    OpenObligation open = state.findOpenObligation(keys, offset);
+    boolean beginsDoubt =
+        open != null
+            && open.getHistory().getAttemptsList().stream().filter(Attempt::getOpen).count() <= 1;
+    firstAttemptTimesMs.merge(
+        state.getRecord(keys, offset).getObligationRecorded().getIdempotencyKey(),
+        earliestMs,
+        (previousMs, timeMs) -> beginsDoubt ? Math.min(previousMs, timeMs) : previousMs);
   }
 
   /** Rebuilds the partition's state and its model of deploys from {@code log}. */
@@ -341,6 +355,10 @@ final class PromiseChecker {
     getTrackedByKey(call).rejected = true;
   }
 
+  void recordDecline(ProviderCall call) {
+    getTrackedByKey(call).hasDeclinedLookup |= call.kind() == CallKind.CALL_KIND_LOOKUP;
+  }
+
   void recordBarredKey(ProviderCall call) {
     getTrackedByKey(call).mayBeDeclined = true;
   }
@@ -461,7 +479,7 @@ final class PromiseChecker {
           case CAUSE_OUTCOME_UNKNOWN ->
               restores.isOld(id.stream(), id.offset())
                   || (!tracked.pendingForLong
-                      && (!scenario.resolvable() || !canResolveDoubt(settled)));
+                      && (!scenario.resolvable() || !canResolveDoubt(tracked, settled)));
           case UNRECOGNIZED -> false;
         };
     require(justified, "unjustified outcome", settled);
@@ -485,9 +503,15 @@ final class PromiseChecker {
         .getContract();
   }
 
-  private boolean canResolveDoubt(ObligationSettled settled) {
+  private boolean canResolveDoubt(Tracked tracked, ObligationSettled settled) {
     Contract contract = getContract(settled);
-    return contract.hasKeyRetentionMs()
+    // Each resend replays the error, and the decline can be that of the original's lost request.
+    boolean hasAmbiguousDecline =
+        contract.getCachesErrors()
+            && tracked.recorded.getKeyReuseCount() > 0
+            && tracked.hasDeclinedLookup
+            && !tracked.isKnownJob;
+    return (contract.hasKeyRetentionMs() && !hasAmbiguousDecline)
         || contract.getAbort()
         || Contracts.canProveAbsenceByLookup(contract);
   }
