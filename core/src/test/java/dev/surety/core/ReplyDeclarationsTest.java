@@ -79,6 +79,46 @@ class ReplyDeclarationsTest extends EffectTestBase {
     assertThat(getState("s")).isEqualTo(FULFILLED);
   }
 
+  @ParameterizedTest
+  @CsvSource({"3, true, true, 2", "3, true, false, 1", "3, false, true, 1", "2, true, true, 1"})
+  void repeatsAnUnconfirmedSendThatALookupDoesNotFindOnlyUnderItsKey(
+      int featureVersion, boolean hasKeys, boolean isUnconfirmed, int sendCount) {
+    startPartition(hasKeys ? KEYS_AND_LOOKUP : LOOKUP, EVIDENCE_KIND_PENDING, EVIDENCE_KIND_ABSENT);
+    fixture.configure(next -> next.setFeatureVersion(featureVersion));
+    fixture.clearStore();
+    fixture.restart();
+    fixture.provider =
+        call ->
+            call.kind() != CALL_KIND_SEND
+                ? EVIDENCE_KIND_ABSENT
+                : countCalls(CALL_KIND_SEND) > 1 ? EVIDENCE_KIND_APPLIED : EVIDENCE_KIND_PENDING;
+    if (isUnconfirmed) {
+      acknowledgeSends();
+    }
+    recordObligation("s");
+
+    advanceSeconds(300);
+
+    assertThat(countCalls(CALL_KIND_SEND)).isEqualTo(sendCount);
+    assertThat(getState("s")).isEqualTo(sendCount == 2 ? FULFILLED : UNKNOWN);
+  }
+
+  @Test
+  void repeatsNoUnconfirmedSendAfterItsKeyWindow() {
+    startPartition(
+        KEYS.toBuilder().setLookupLagMs(0).build(), EVIDENCE_KIND_PENDING, EVIDENCE_KIND_ABSENT);
+    acknowledgeSends();
+    recordObligation("s");
+    advanceSeconds(30);
+    long sendCount = countCalls(CALL_KIND_SEND);
+    assertThat(sendCount).isBetween(2L, 15L);
+
+    advanceSeconds(300);
+
+    assertThat(countCalls(CALL_KIND_SEND)).isEqualTo(sendCount);
+    assertThat(getState("s")).isEqualTo(UNKNOWN);
+  }
+
   /** The reply may be the replay of an effect, which the provider forgets with its key. */
   @Test
   void unconfirmedReplyDoesNotRestartTheRetention() {

@@ -52,6 +52,8 @@ public enum Rule {
   CHECKED_PAYLOADS(3),
   /** A provider stores success and lookup_retention. */
   REPLY_DECLARATIONS(3),
+  /** An unconfirmed send that a lookup does not find is repeated within its key window. */
+  UNCONFIRMED_RESENDS(3),
   /** A pending reply restarts the watch of a doubt also after a clock has stepped back. */
   WATCH_AFTER_CLOCK_STEP(3),
   /** A prepared handle that was never sent is aborted. */

@@ -3,6 +3,7 @@ package dev.surety.core.effect;
 import dev.surety.core.port.ProviderGateway;
 import dev.surety.core.port.TimeRange;
 import dev.surety.protocol.Attempt;
+import dev.surety.protocol.AttemptHistory;
 import dev.surety.protocol.CallKind;
 import dev.surety.protocol.Cause;
 import dev.surety.protocol.Contract;
@@ -195,6 +196,33 @@ public final class EffectRules {
         .anyMatch(
             reply ->
                 reply.getAcknowledged() || reply.getKind() == EvidenceKind.EVIDENCE_KIND_PENDING);
+  }
+
+  /**
+   * Whether R3 applies to an accepted obligation, because only a 2xx that proves nothing accepted
+   * it, such as a proxy's sign-in page, and a lookup has not found it. It stays accepted, since the
+   * 2xx may also have queued work that no lookup reports yet.
+   */
+  public static boolean mayResendUnconfirmed(
+      OpenObligation obligation, Contract contract, TimeRange now) {
+    if (!obligation.getAccepted()
+        || isWithdrawn(obligation)
+        || obligation.hasPreviousOffset()
+        || obligation.getKeyWindowClosed()
+        || !contract.hasKeyRetentionMs()
+        || isKeyWindowUncertain(obligation, contract, now)) {
+      return false;
+    }
+    AttemptHistory history = obligation.getHistory();
+    List<Evidence> replies = history.getEvidenceList();
+    return replies.reversed().stream()
+            .filter(reply -> reply.getKind() == EvidenceKind.EVIDENCE_KIND_PENDING)
+            .findFirst()
+            .filter(Evidence::getAcknowledged)
+            .isPresent()
+        && replies.getLast().getKind() == EvidenceKind.EVIDENCE_KIND_ABSENT
+        && now.earliestMs() - history.getAttemptsList().getLast().getStartedAtMs()
+            >= contract.getLookupLagMs();
   }
 
   /** A resend would get the same reply. */

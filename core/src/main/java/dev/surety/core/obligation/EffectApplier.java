@@ -49,7 +49,11 @@ public final class EffectApplier {
     }
     ProviderDefinition provider = stream.state.getProvider(obligation);
     obligation = advanceTime(stream, obligation, provider.getContract(), false);
-    if (EffectRules.decideStep(obligation, provider, stream.now, List.of(), true) != Step.SEND) {
+    boolean repeatsUnconfirmed =
+        stream.state.isApplying(Rule.UNCONFIRMED_RESENDS)
+            && EffectRules.mayResendUnconfirmed(obligation, provider.getContract(), stream.now);
+    if (!repeatsUnconfirmed
+        && EffectRules.decideStep(obligation, provider, stream.now, List.of(), true) != Step.SEND) {
       return CommandResult.STALE;
     }
     if (stream.state.hasBarrier()

@@ -18,6 +18,7 @@ import dev.surety.protocol.EvidenceKind;
 import dev.surety.protocol.OpenObligation;
 import dev.surety.protocol.ProviderDefinition;
 import dev.surety.protocol.ReviewObligation;
+import dev.surety.protocol.Rule;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -89,6 +90,10 @@ final class StepPlanner {
     OpenObligation current = EffectRules.advanceTime(obligation, contract, now, windowOver);
     boolean lookedUp = progress != null && hasLookedUp(progress, obligation, provider);
     Step step = EffectRules.decideStepWithoutGivingUp(current, provider, now, lookedUp);
+    if (EffectRules.mayResendUnconfirmed(current, contract, now)
+        && state.hasCommitted(Rule.UNCONFIRMED_RESENDS)) {
+      step = Step.SEND;
+    }
     if (progress != null) {
       step = selectProvingCall(step, progress, current, provider, lapsed);
     }

@@ -22,6 +22,7 @@ final class SimulatedProvider {
     long visibleAtMs;
     long prunedAtMs;
     boolean errorCached;
+    boolean answeredByProxy;
     long finishedAtMs;
 
     /** An abort has barred the key after the provider forgot its effect. */
@@ -125,6 +126,11 @@ final class SimulatedProvider {
             || cluster.archive.getHistoryNumber() > 0)) {
       cluster.checker.recordBarredKey(call); // The restore may have forgotten who barred the key.
     }
+    if (!operation.answeredByProxy && isAnsweredByProxy(call)) {
+      operation.answeredByProxy = true;
+      reply.setAcknowledged(true);
+      return EvidenceKind.EVIDENCE_KIND_PENDING;
+    }
     EvidenceKind kind = handleOperation(call, operation, reply);
     if (operation.state == EvidenceKind.EVIDENCE_KIND_PENDING
         && hidesPendingWork(call)
@@ -148,6 +154,14 @@ final class SimulatedProvider {
         && (contract.getAbort() || contract.hasLookupLagMs())
         && !cluster.restoresCopies
         && call.obligation().getIdempotencyKey().hashCode() % 4 == 1;
+  }
+
+  /** The first such send gets a proxy's 2xx, and does not reach the provider. */
+  private boolean isAnsweredByProxy(ProviderCall call) {
+    return omitsConfirmation(call)
+        && contract.hasKeyRetentionMs()
+        && contract.hasLookupLagMs()
+        && call.obligation().getIdempotencyKey().hashCode() % 8 == 1;
   }
 
   /** Such work outlasts its key window, and its calls get errors until then. */

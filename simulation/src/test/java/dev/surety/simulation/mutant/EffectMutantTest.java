@@ -58,6 +58,12 @@ class EffectMutantTest extends MutantTest {
             "contract.hasKeyRetentionMs();",
             Detector.explore("duplicate effect")),
         new Mutant(
+            "RESEND_UNCONFIRMED_WITHOUT_KEY",
+            "core.effect.EffectRules",
+            "|| obligation.getKeyWindowClosed() || !contract.hasKeyRetentionMs() || isKeyWindowUncertain(obligation, contract, now)",
+            "",
+            Detector.simulate("duplicate effect")),
+        new Mutant(
             "KEY_WINDOW_CLOSES_EARLY",
             "core.effect.Contracts",
             "contract.getKeyRetentionMs() / 2;",
