@@ -26,12 +26,15 @@ def send_as_operator(method: str, path: str, document: object = None) -> tuple[i
 
 def try_removal_beside_append(name: str, append_delay_s: float) -> bool:
     """Returns whether provider `name` is paused and has an open obligation, and with the trigger is removed."""
-    send_as_operator("PUT", "/v1/providers", support.blackbox.create_configuration({**providers, name: mock.get_configuration()}))
+    send_as_operator(
+        "PUT", "/v1/providers", support.blackbox.create_configuration({**providers, name: mock.get_configuration()})
+    )
     send_as_operator("POST", f"/v1/providers/{name}/pause")
     append = threading.Timer(append_delay_s, deployment.append_event, (name, "1", "mail.requested"))
     append.start()
     is_removed = (
-        access_support.HAS_TRIGGER and send_as_operator("PUT", "/v1/providers", support.blackbox.create_configuration(providers))[0] == 200
+        access_support.HAS_TRIGGER
+        and send_as_operator("PUT", "/v1/providers", support.blackbox.create_configuration(providers))[0] == 200
     )
     append.join()
     if not support.wait_until(lambda: deployment.read_data(name, support.RECORDED), 0.3):

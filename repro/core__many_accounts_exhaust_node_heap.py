@@ -70,7 +70,9 @@ with scenario.create_deployment() as deployment:
         f"project-{index}": {"token": f"file:/run/secrets/chat-{index}"} for index in range(ACCOUNT_COUNT)
     }
     # A 503 says that the change is stored, but that some partition does not have it yet.
-    support.wait_until(lambda: send_change("/v1/providers", support.blackbox.create_configuration(providers)) != 503, 120)
+    support.wait_until(
+        lambda: send_change("/v1/providers", support.blackbox.create_configuration(providers)) != 503, 120
+    )
     is_available = wait_until_appended("after-apply")
     if is_available:
         deployment.stop_nodes(deployment.nodes[:1])

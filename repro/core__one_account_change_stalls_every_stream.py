@@ -45,7 +45,9 @@ with scenario.create_deployment() as deployment:
         f"project-{index}": {"token": f"file:/run/secrets/chat-{index}"} for index in range(ACCOUNT_COUNT)
     }
     support.require_precondition(
-        support.wait_until(lambda: send_change("/v1/providers", support.blackbox.create_configuration(providers)) == 200, 120),
+        support.wait_until(
+            lambda: send_change("/v1/providers", support.blackbox.create_configuration(providers)) == 200, 120
+        ),
         "the accounts are applied",
     )
     support.require_precondition(

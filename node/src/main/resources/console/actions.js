@@ -56,7 +56,9 @@ export function createObligationActions(obligation) {
   }
   if (obligation.needs_attention) {
     const isDenied = obligation.withheld && !obligation.requires_denial && !tookEffect;
-    const result = isDenied ? 'Processors are told that it had no effect.' : 'No finding is recorded, and no processor is told.';
+    const result = isDenied
+      ? 'Processors are told that it had no effect.'
+      : 'No finding is recorded, and no processor is told.';
     const detail = `It leaves the list of what needs attention. ${result}`;
     buttons.push(createDecision('Dismiss', 'dismiss', detail));
   }
