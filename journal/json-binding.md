@@ -69,3 +69,16 @@ Reading back costs that record 4 to 10 µs for each `set`. The effect on `deploy
 ## Input files
 
 90 variants of an event file and a provider configuration (encodings, line endings, comments, other spellings of numbers and times) gave no silent misread.
+
+## A number from a clock in a private field
+
+`private final long startedAt = System.currentTimeMillis()` reads back equal within the same millisecond, and a day number all day. Reflection cannot tell it from `= 3`.
+
+| Option | Verdict |
+|---|---|
+| List it as a known limit | A silent wrong result stays |
+| Read the class file's `ConstantValue` attribute | Covers only `final` fields, and the SDK targets Java 21, which has no class file API |
+| Refuse unless another accessor returns an equal value | Refuses `long cents` behind `getAmount()`, which works |
+| Refuse unless changing the field in the copy changes a settable property | Chosen. A private constant now needs `static` or `@JsonIgnore`, which is an upgrade step. No existing test of the SDK had one |
+
+It covers `int`, `long` and strings that are not shared with the copy. A settable getter of another name that returns a new array each time makes every such field look carried, and a `double` is not covered. The manual's rule for fields that the JSON does not carry still applies to those.

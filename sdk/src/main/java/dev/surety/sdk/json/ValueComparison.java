@@ -95,7 +95,7 @@ final class ValueComparison {
   private static final Difference UNWRITTEN_TIME =
       new Difference(
           "",
-          "it is a time that is not a JSON property, so each reader computes it again. Annotate it with @JsonProperty to keep it, or with @JsonIgnore if it is constant or derived");
+          "it is not a JSON property, so each reader computes it again, possibly from a clock. Annotate it with @JsonProperty to keep it, or with @JsonIgnore if it is constant or derived");
 
   /** Null for state. Data has no declared type, so each object in it is copied as its own class. */
   private final @Nullable Function<Object, @Nullable Object> dataCopier;
@@ -311,7 +311,7 @@ final class ValueComparison {
     Difference difference = compareMember(value, copy, isFormatted);
     enclosingClass = outerClass;
     enclosingField = outerField;
-    if (difference == null && !isFormatted && isUnwrittenTime(field, owner, value, copy)) {
+    if (difference == null && !isFormatted && isUnwrittenTime(field, owner, ownerCopy)) {
       return prependPath(field.field().getName(), UNWRITTEN_TIME);
     }
     return prependPath(
@@ -328,15 +328,28 @@ final class ValueComparison {
     return difference;
   }
 
-  /** An initial value such as {@code LocalDate.now()} is equal in the copy, but not tomorrow. */
+  /**
+   * An initial value such as {@code LocalDate.now()} or {@code System.currentTimeMillis()} is equal
+   * in the copy, but not tomorrow.
+   */
   @SuppressWarnings("ReferenceEquality") // The copy shares a constant.
-  private boolean isUnwrittenTime(
-      ValueField field, Object owner, @Nullable Object value, @Nullable Object copy) {
-    return !field.isExposed()
-        && !isInsideFormat
-        && value != copy
+  private boolean isUnwrittenTime(ValueField field, Object owner, Object ownerCopy) {
+    if (field.isExposed() || isInsideFormat) {
+      return false;
+    }
+    Object value = field.readValue(owner);
+    boolean isShared = value == field.readValue(ownerCopy);
+    WrittenFields writtenFields = WrittenFields.forType(owner.getClass());
+    if (value instanceof Integer
+        || value instanceof Long
+        || (value instanceof String && !isShared)) {
+      return !ValueFields.isZero(value)
+          && !writtenFields.isWritten(owner, field)
+          && !writtenFields.changesSettableProperty(ownerCopy, field);
+    }
+    return !isShared
         && (value instanceof TemporalAccessor || value instanceof Date || value instanceof Calendar)
-        && !WrittenFields.forType(owner.getClass()).isWritten(owner, field);
+        && !writtenFields.isWritten(owner, field);
   }
 
   /**

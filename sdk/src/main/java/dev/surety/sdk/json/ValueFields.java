@@ -39,6 +39,14 @@ final class ValueFields extends ClassValue<List<ValueFields.ValueField>> {
         throw new IllegalStateException(field + ": is not accessible", e);
       }
     }
+
+    void writeValue(Object owner, @Nullable Object value) {
+      try {
+        field.set(owner, value);
+      } catch (IllegalAccessException e) {
+        throw new IllegalStateException(field + ": is not writable", e);
+      }
+    }
   }
 
   private static final ValueFields INSTANCE = new ValueFields();

@@ -14,6 +14,8 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** Says which fields of a class reach its JSON. It serves values that are not read back. */
 final class WrittenFields {
@@ -35,6 +37,11 @@ final class WrittenFields {
   /** The same accessors, by the names of their properties. */
   private final Map<String, AnnotatedMember> otherAccessorsByName = new HashMap<>();
 
+  /** Those of the accessors whose properties are also read. */
+  private final List<AnnotatedMember> settableAccessors = new ArrayList<>();
+
+  private final Set<ValueField> fieldsOfSettableProperties = ConcurrentHashMap.newKeySet();
+
   private WrittenFields(Class<?> type) {
     BeanDescription bean = DataCodec.describeWrittenClass(type);
     choosesFormat =
@@ -46,6 +53,9 @@ final class WrittenFields {
         fieldNames.add(property.getInternalName());
       } else if (property.couldSerialize()) {
         otherAccessors.add(property.getAccessor());
+        if (property.couldDeserialize()) {
+          settableAccessors.add(property.getAccessor());
+        }
         otherAccessorsByName.put(
             property.getInternalName().toLowerCase(Locale.ROOT), property.getAccessor());
       }
@@ -90,6 +100,35 @@ final class WrittenFields {
             && !(value instanceof Enum)
             && (value instanceof Temporal || !ValueComparison.isLosslessScalar(value.getClass()))
             && otherAccessors.stream().anyMatch(accessor -> accessor.getValue(owner) == value));
+  }
+
+  /**
+   * Returns whether a property of another name depends on {@code field}, which holds an integer or
+   * a string. It changes the field of {@code copy} for the duration of the call.
+   */
+  boolean changesSettableProperty(Object copy, ValueField field) {
+    if (fieldsOfSettableProperties.contains(field)) {
+      return true;
+    }
+    Object value = field.readValue(copy);
+    List<@Nullable Object> properties = readSettableProperties(copy);
+    try {
+      field.writeValue(
+          copy, value instanceof Long ? (Object) 0L : value instanceof Integer ? (Object) 0 : "");
+      if (properties.equals(readSettableProperties(copy))) {
+        return false;
+      }
+    } catch (IllegalArgumentException expected) {
+      // A getter that rejects the changed value depends on it too.
+    } finally {
+      field.writeValue(copy, value);
+    }
+    fieldsOfSettableProperties.add(field);
+    return true;
+  }
+
+  private List<@Nullable Object> readSettableProperties(Object owner) {
+    return settableAccessors.stream().map(accessor -> accessor.getValue(owner)).toList();
   }
 
   /** Returns whether a getter has the value of a field such as name_, _name or mName. */

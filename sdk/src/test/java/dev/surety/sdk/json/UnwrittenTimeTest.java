@@ -3,7 +3,6 @@ package dev.surety.sdk.json;
 import static dev.surety.sdk.json.RoundTrips.assertReadsBackEqual;
 import static dev.surety.sdk.json.RoundTrips.assertWriteIsRefused;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import com.fasterxml.jackson.annotation.JsonCreator;
@@ -16,7 +15,6 @@ import java.time.LocalDate;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A field that the JSON does not carry reads back equal today, even if a clock initializes it. */
 @SuppressWarnings({"UnusedVariable", "UnusedMethod"}) // Jackson uses them.
@@ -96,23 +94,39 @@ class UnwrittenTimeTest {
     private final int startDay = EPOCH_DAY.get();
   }
 
+  static final class LabeledTrial {
+    public String plan = "pro";
+    private final String startedOn = getToday().toString();
+  }
+
+  static class Price {
+    private long cents = 250;
+    private String currencyCode = "EUR";
+
+    public String getText() {
+      return cents + " " + currencyCode;
+    }
+
+    public void setText(String text) {
+      cents = Long.parseLong(text.substring(0, text.indexOf(' ')));
+      currencyCode = text.substring(text.indexOf(' ') + 1);
+    }
+  }
+
+  static final class DatedPrice extends Price {
+    private final long quotedOn = EPOCH_DAY.get();
+  }
+
   @Test
-  @ExpectedToFail(
-      value = "A number from a clock looks like a constant",
-      withExceptions = AssertionError.class)
-  void keepsOrRefusesANumberThatEachReaderWouldTakeFromItsClock() {
-    StateKey<NumberedTrial> key = StateKey.of("trial", NumberedTrial.class);
-    var trial = new NumberedTrial();
-    if (catchThrowable(() -> key.encodeValue(trial)) instanceof IllegalArgumentException) {
-      return;
-    }
-    byte[] json = key.encodeValue(trial);
-    EPOCH_DAY.set(trial.startDay + 1);
-    try {
-      assertThat(key.decodeValue(json).startDay).isEqualTo(trial.startDay);
-    } finally {
-      EPOCH_DAY.remove();
-    }
+  void refusesANumberOrTextThatEachReaderWouldTakeFromItsClock() {
+    assertWriteIsRefused(new NumberedTrial(), "field \"startDay\"", "@JsonProperty");
+    assertWriteIsRefused(new LabeledTrial(), "field \"startedOn\"", "@JsonProperty");
+    assertWriteIsRefused(new DatedPrice(), "field \"quotedOn\"", "@JsonProperty");
+  }
+
+  @Test
+  void acceptsANumberOrTextThatAPropertyOfAnotherNameCarries() {
+    assertReadsBackEqual(new Price());
   }
 
   private static LocalDate getToday() {
