@@ -33,7 +33,8 @@ public class WorkProcessor implements Processor {
     } else if (event.type().startsWith("surety.")) {
       var data = event.data();
       String tag = data.path("tag").asText();
-      boolean isNews = !data.path("kind").asText().equals("confirmation");
+      // The kinds that Event.finding() reports, which the SDK of 0.3.0 lacks. An outcome has none.
+      boolean isNews = Set.of("", "resolution", "correction").contains(data.path("kind").asText());
       if (isNews && data.path("outcome").asText().equals("fulfilled") && tag.endsWith("+")) {
         record(context, tag.substring(0, tag.length() - 1), null);
       }
