@@ -8,18 +8,18 @@ import java.util.TreeMap;
 /** Samples of cumulative counters. A counter is zero until its first sample. Not thread-safe. */
 final class CounterSeries {
   /** A counter's name, such as the {@code field} {@code run_s} of the {@code subject} node-1. */
-  record Key(String section, String subject, String field) {}
+  record CounterKey(String section, String subject, String field) {}
 
-  private final NavigableMap<Long, Map<Key, Double>> samplesByMicros = new TreeMap<>();
+  private final NavigableMap<Long, Map<CounterKey, Double>> samplesByMicros = new TreeMap<>();
 
-  void addSample(long timeMicros, Map<Key, Double> values) {
+  void addSample(long timeMicros, Map<CounterKey, Double> values) {
     samplesByMicros.put(timeMicros, Map.copyOf(values));
   }
 
   /** Returns each counter's increase, with linear interpolation between two samples. */
-  Map<Key, Double> computeIncreases(long startMicros, long endMicros) {
-    Map<Key, Double> increases = new HashMap<>();
-    Map.Entry<Long, Map<Key, Double>> previous = null;
+  Map<CounterKey, Double> computeIncreases(long startMicros, long endMicros) {
+    Map<CounterKey, Double> increases = new HashMap<>();
+    Map.Entry<Long, Map<CounterKey, Double>> previous = null;
     for (var sample : samplesByMicros.entrySet()) {
       if (previous != null) {
         long overlapMicros =

@@ -1,6 +1,6 @@
 package dev.surety.harness.bench;
 
-import dev.surety.harness.bench.CounterSeries.Key;
+import dev.surety.harness.bench.CounterSeries.CounterKey;
 import java.io.File;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -31,7 +31,7 @@ final class KernelCounters {
   private final Map<String, ThreadTimes> timesByThreadId = new HashMap<>();
 
   /** The totals of the threads, which include those that have exited. */
-  private final Map<Key, Double> threadTotals = new HashMap<>();
+  private final Map<CounterKey, Double> threadTotals = new HashMap<>();
 
   private record ThreadTimes(double runSeconds, double queuedSeconds, double systemSeconds) {}
 
@@ -46,9 +46,9 @@ final class KernelCounters {
    * @param elapsedSeconds the time since the last call. It counts as {@code blocked_s} for each
    *     thread that is now in uninterruptible sleep
    */
-  Map<Key, Double> readCounters(Map<String, Long> pidsByName, double elapsedSeconds)
+  Map<CounterKey, Double> readCounters(Map<String, Long> pidsByName, double elapsedSeconds)
       throws IOException {
-    Map<Key, Double> counters = new HashMap<>();
+    Map<CounterKey, Double> counters = new HashMap<>();
     readCores(counters);
     readDevices(counters);
     pidsByName.forEach(
@@ -66,13 +66,13 @@ final class KernelCounters {
     return counters;
   }
 
-  private void readCores(Map<Key, Double> counters) throws IOException {
+  private void readCores(Map<CounterKey, Double> counters) throws IOException {
     for (String[] columns : readRows("stat")) {
       if (columns[0].matches("cpu\\d+")
           && isClusterCore.test(Integer.parseInt(columns[0].substring("cpu".length())))) {
         for (int index = 0; index < CORE_FIELDS.size(); index++) {
           counters.merge(
-              new Key(MACHINE_SECTION, CORES_SUBJECT, CORE_FIELDS.get(index)),
+              new CounterKey(MACHINE_SECTION, CORES_SUBJECT, CORE_FIELDS.get(index)),
               Long.parseLong(columns[index + 1]) / TICKS_PER_SECOND,
               Double::sum);
         }
@@ -80,14 +80,15 @@ final class KernelCounters {
     }
   }
 
-  private void readDevices(Map<Key, Double> counters) throws IOException {
+  private void readDevices(Map<CounterKey, Double> counters) throws IOException {
     for (String[] columns : readRows("net/dev")) {
       if (columns[0].equals("lo")) {
         counters.put(
-            new Key(MACHINE_SECTION, "loopback", "sent_mib"),
+            new CounterKey(MACHINE_SECTION, "loopback", "sent_mib"),
             Long.parseLong(columns[1]) / BYTES_PER_MIB);
         counters.put(
-            new Key(MACHINE_SECTION, "loopback", "packet_count"), Double.valueOf(columns[2]));
+            new CounterKey(MACHINE_SECTION, "loopback", "packet_count"),
+            Double.valueOf(columns[2]));
       }
     }
     // Kernels before 5.5 have fewer columns.
@@ -99,7 +100,8 @@ final class KernelCounters {
                 "busy_s", Long.parseLong(columns[12]) / 1e3,
                 "flush_count", Double.valueOf(columns[18]),
                 "flush_s", Long.parseLong(columns[19]) / 1e3)
-            .forEach((field, value) -> counters.put(new Key("disks", columns[2], field), value));
+            .forEach(
+                (field, value) -> counters.put(new CounterKey("disks", columns[2], field), value));
       }
     }
   }
@@ -130,8 +132,9 @@ final class KernelCounters {
             "blocked_s", columns[0].equals("D") ? elapsedSeconds : 0)
         .forEach(
             (field, increase) -> {
-              threadTotals.merge(new Key("processes", processName, field), increase, Double::sum);
-              threadTotals.merge(new Key("threads", group, field), increase, Double::sum);
+              threadTotals.merge(
+                  new CounterKey("processes", processName, field), increase, Double::sum);
+              threadTotals.merge(new CounterKey("threads", group, field), increase, Double::sum);
             });
   }
 

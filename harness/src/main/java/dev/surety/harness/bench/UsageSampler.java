@@ -2,7 +2,7 @@ package dev.surety.harness.bench;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.surety.harness.bench.CounterSeries.Key;
+import dev.surety.harness.bench.CounterSeries.CounterKey;
 import dev.surety.harness.cluster.CpuAffinity;
 import dev.surety.harness.cluster.ManagedProcess;
 import dev.surety.harness.cluster.Waits;
@@ -77,7 +77,8 @@ final class UsageSampler implements AutoCloseable {
     long stepMicros = Math.max(1, (endMicros - startMicros) / POINT_COUNT);
     for (int index = 1; index <= POINT_COUNT; index++) {
       long timeMicros = startMicros + index * stepMicros;
-      Map<Key, Double> increases = series.computeIncreases(timeMicros - stepMicros, timeMicros);
+      Map<CounterKey, Double> increases =
+          series.computeIncreases(timeMicros - stepMicros, timeMicros);
       double idleSeconds =
           getCoreSeconds(increases, "idle_s") + getCoreSeconds(increases, "iowait_s");
       points
@@ -97,7 +98,7 @@ final class UsageSampler implements AutoCloseable {
     executor.close();
   }
 
-  static void writeIncreases(ObjectNode report, Map<Key, Double> increases) {
+  static void writeIncreases(ObjectNode report, Map<CounterKey, Double> increases) {
     Set<List<String>> activeSubjects =
         increases.entrySet().stream()
             .filter(entry -> entry.getValue() >= MIN_REPORTED_INCREASE)
@@ -105,7 +106,7 @@ final class UsageSampler implements AutoCloseable {
             .collect(Collectors.toSet());
     increases.keySet().stream()
         .filter(key -> activeSubjects.contains(List.of(key.section(), key.subject())))
-        .sorted(Comparator.comparing(Key::toString))
+        .sorted(Comparator.comparing(CounterKey::toString))
         .forEach(
             key ->
                 report
@@ -134,9 +135,9 @@ final class UsageSampler implements AutoCloseable {
     sampleMicros = nowMicros;
   }
 
-  private static double getCoreSeconds(Map<Key, Double> increases, String field) {
+  private static double getCoreSeconds(Map<CounterKey, Double> increases, String field) {
     return increases.getOrDefault(
-        new Key(KernelCounters.MACHINE_SECTION, KernelCounters.CORES_SUBJECT, field), 0.0);
+        new CounterKey(KernelCounters.MACHINE_SECTION, KernelCounters.CORES_SUBJECT, field), 0.0);
   }
 
   private static List<Integer> readCores(ManagedProcess process) {

@@ -3,7 +3,7 @@ package dev.surety.harness.bench;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.surety.harness.bench.CounterSeries.Key;
+import dev.surety.harness.bench.CounterSeries.CounterKey;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -57,17 +57,17 @@ class KernelCountersTest {
     writeThread(11, "log (a) b-2", 'D', 4);
 
     assertThat(counters.readCounters(PIDS, 0.1))
-        .containsEntry(new Key("threads", "node:log (a) b", "run_s"), 6.0)
-        .containsEntry(new Key("threads", "node:log (a) b", "queued_s"), 3.0)
-        .containsEntry(new Key("threads", "node:log (a) b", "system_s"), 1.5)
-        .containsEntry(new Key("threads", "node:log (a) b", "blocked_s"), 0.1)
-        .containsEntry(new Key("processes", "node-1", "run_s"), 6.0);
+        .containsEntry(new CounterKey("threads", "node:log (a) b", "run_s"), 6.0)
+        .containsEntry(new CounterKey("threads", "node:log (a) b", "queued_s"), 3.0)
+        .containsEntry(new CounterKey("threads", "node:log (a) b", "system_s"), 1.5)
+        .containsEntry(new CounterKey("threads", "node:log (a) b", "blocked_s"), 0.1)
+        .containsEntry(new CounterKey("processes", "node-1", "run_s"), 6.0);
   }
 
   @Test
   void increaseIsInterpolatedAndANewCounterStartsAtZero() {
-    var oldKey = new Key("processes", "node-1", "run_s");
-    var newKey = new Key("processes", "worker-1", "run_s");
+    var oldKey = new CounterKey("processes", "node-1", "run_s");
+    var newKey = new CounterKey("processes", "worker-1", "run_s");
     var series = new CounterSeries();
     series.addSample(0, Map.of(oldKey, 100.0));
     series.addSample(100, Map.of(oldKey, 104.0));
