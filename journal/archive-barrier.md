@@ -27,3 +27,7 @@ The design also had a new leader archive an entry of its own term first. That is
 no violation in 34.5M states of 32 contracts.
 
 Its first run reported a false `declined` for 12 contracts. That was the model's fault: a restore reopened a key window although the provider had already pruned the key, and time does not go back.
+
+## Simulation
+Seeds from 800,000,000 lose every disk, or start disk images, under the barrier, at about 1.3 s of CPU each. The first 400 had no violation, after one fault of the harness was fixed.
+`ArchiveMutantTest` detects its 14 mutants. The simulation models the archive as an index for each group: the store, the uploader and the fence are tested only by the tests of `archive` and `node`.
