@@ -100,7 +100,7 @@ class SimulationTest {
    * the upgrade.
    */
   @ParameterizedTest
-  @ValueSource(longs = {3207, 7290, 8802, 9189, 17226, 18327, 21384})
+  @ValueSource(longs = {597, 3207, 7290, 8802, 9189, 17226, 18327, 21384, 900000147, 1000000698})
   void parksExactlyTheStreamsThatTheRunningCodeCannotContinue(long seed) {
     assertThat(SimulatedCluster.runSeed(seed).counts()).isNotEmpty();
   }

@@ -1,0 +1,32 @@
+# The simulation's violations under the new deploy and restore rules
+
+## The problem
+The first ranges of seeds after the deploy rules and [withheld work](withheld-work.md) left six violations without a cause. Four no longer failed,
+but any change can shift a seed's random draws. So for each of those, one candidate fix at a time was reverted, until the seed failed again.
+
+| Seed | Violation | Cause | What was wrong |
+|---|---|---|---|
+| 597, 1000000698 | Needless park | A higher version connected before its registration arrived | The product. Fails again without `272c55bc` |
+| 900000147 | Lost event | A partition missed a version and its rollback, and the event was appended without a worker | The product. Fails again without `a343fea3` |
+| 1000000117 | Two runs of one event have effects | The simulated operator denied an obligation although another run of its event had an effect | The operator's procedure. Fails again without `hasEffectOfOtherRun` |
+| 900001113 | Unjustified `declined` | A key window opened again while clocks disagreed | The checker |
+| 25692 | Unjustified `outcome_unknown` | A copy with a cached error cannot tell whose decline a lookup finds | The checker, and the manual omitted the case |
+
+## A key window that opens again
+Two attempts had provably no effect, so the third opened the window again. The clocks then disagreed by 16.3 s, which the guarantees count against the window.
+That dated the third attempt 8 s before the first, and the 20 s window closed after 3.7 s. The checker measured from the first attempt only.
+It now measures from the earliest date of any attempt that began a doubt. Other resends still do not count.
+
+## A copy with a cached error and a decline
+The copy of a withheld obligation keeps its key. Each of its 342 sends got a cached error, and each lookup found a decline. That counts as `absent`,
+because it can be the decline of a lost request whose key has expired, while the copy's request is on its way. The contract had no abort and no `request_lifetime`, so nothing else could end the doubt.
+
+| Option | Result, by reading |
+|---|---|
+| Believe the decline | A wrong `failed` if the copy's request then takes effect. `declineOfALostRequestDoesNotSettleTheCopy` has that case |
+| Believe it once `key_retention` has passed | A step forward of the wall clocks would give the same wrong outcome. Today it only costs time or order |
+| Look up the key before the copy's first send | Needs a stored flag, costs each copy a call, and still misses a lost decline within `lookup_lag` |
+| **Keep `outcome_unknown`, and document it** | Never wrong. It needs a restore, a cached error and a decline |
+
+The checker accepts it only for a copy with a kept key, under `caches_errors`, after a lookup's decline, if the provider never acknowledged a send and the contract can neither abort nor prove absence.
+The six mutants that rely on `unjustified outcome` are still detected.
