@@ -11,6 +11,7 @@ but any change can shift a seed's random draws. So for each of those, one candid
 | 1000000117 | Two runs of one event have effects | The simulated operator denied an obligation although another run of its event had an effect | The operator's procedure. Fails again without `hasEffectOfOtherRun` |
 | 900001113 | Unjustified `declined` | A key window opened again while clocks disagreed | The checker |
 | 25692 | Unjustified `outcome_unknown` | A copy with a cached error cannot tell whose decline a lookup finds | The checker, and the manual omitted the case |
+| 1000000277, found later | Untrue note | A denied obligation stayed listed after a rerun had replaced it. Its dismissal then recorded a final "no effect" for work that the rerun had done | The product. A rerun now unlists it, as a resubmit does |
 
 ## A key window that opens again
 Two attempts had provably no effect, so the third opened the window again. The clocks then disagreed by 16.3 s, which the guarantees count against the window.

@@ -200,6 +200,21 @@ class RestoreDecisionTest extends RestoreTestBase {
   }
 
   @Test
+  void rerunUnlistsTheDeniedObligationThatItReplaces() {
+    withholdEvents("order1");
+    deployVersion(2);
+    denyObligation(FIRST);
+
+    runAction(BULK_ACTION_RERUN);
+    resumeProvider();
+
+    assertThat(listOffsets(ObligationFilter.OBLIGATION_FILTER_DENIED)).isEmpty();
+    assertThat(getCounts().getDeniedCount()).isZero();
+    assertThat(getObligation(FIRST).getNeedsAttention()).isFalse();
+    assertThat(dismissObligation(FIRST).hasError()).isTrue();
+  }
+
+  @Test
   void eventWithoutAnObligationToDenyIsNotRerun() {
     code = (event, output) -> {};
     withholdEvents("order1");

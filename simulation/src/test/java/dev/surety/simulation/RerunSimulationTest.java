@@ -16,4 +16,9 @@ class RerunSimulationTest {
             .sum();
     assertThat(rerunCount).isGreaterThan(100);
   }
+
+  @Test
+  void reportsNoDenialOfWorkThatARerunHasDone() {
+    assertThat(SimulatedCluster.runSeed(1000000277).counts()).containsKey("rerun/obligation");
+  }
 }

@@ -22,7 +22,7 @@ import java.util.function.UnaryOperator;
 
 /**
  * Lists the settled obligations that {@link RestorePolicy} has withheld, until each is found
- * fulfilled, dismissed or resubmitted, and records operators' denials.
+ * fulfilled, dismissed, resubmitted or replaced by a rerun, and records operators' denials.
  */
 public final class WithheldIndex {
   private WithheldIndex() {}

@@ -1,6 +1,7 @@
 package dev.surety.core.rerun;
 
 import dev.surety.core.obligation.OutcomeResolutions;
+import dev.surety.core.obligation.WithheldIndex;
 import dev.surety.core.state.PartitionState;
 import dev.surety.core.state.StreamKeys;
 import dev.surety.core.state.StreamWriter;
@@ -78,6 +79,7 @@ public final class ReplacedOutcomes {
           stream.state.getRecord(stream.keys, recorded.getSettledOffset()).toBuilder();
       outcome.getObligationSettledBuilder().setReplaced(true);
       stream.replaceRecord(recorded.getSettledOffset(), outcome);
+      WithheldIndex.removeObligation(stream, offset); // The rerun takes the place of a resubmit.
       if (!recorded.hasResubmittedAsOffset()) {
         return;
       }
