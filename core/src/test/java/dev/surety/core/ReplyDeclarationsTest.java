@@ -1,6 +1,7 @@
 package dev.surety.core;
 
 import static dev.surety.protocol.CallKind.CALL_KIND_ABORT;
+import static dev.surety.protocol.CallKind.CALL_KIND_LOOKUP;
 import static dev.surety.protocol.CallKind.CALL_KIND_SEND;
 import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_ABORTED;
 import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_ABSENT;
@@ -57,6 +58,21 @@ class ReplyDeclarationsTest extends EffectTestBase {
 
     assertThat(countCalls(CALL_KIND_SEND)).isEqualTo(sendCount);
     assertThat(getState("s")).isEqualTo(sendCount == 2 ? FULFILLED : UNKNOWN);
+  }
+
+  @Test
+  void failedLookupsDoNotExtendTheLookupRetention() {
+    startPartition(LOOKUP, EVIDENCE_KIND_UNKNOWN, EVIDENCE_KIND_UNKNOWN);
+    fixture.changeProvider(provider -> setRetention(provider, 40_000));
+    recordObligation("s");
+    advanceSeconds(60);
+    assertThat(countCalls(CALL_KIND_LOOKUP)).isPositive();
+
+    setReplies(EVIDENCE_KIND_APPLIED, EVIDENCE_KIND_ABSENT);
+    advanceSeconds(300);
+
+    assertThat(countCalls(CALL_KIND_SEND)).isOne();
+    assertThat(getState("s")).isEqualTo(UNKNOWN);
   }
 
   @Test
