@@ -151,11 +151,22 @@ record Histories(ArchiveContext context) {
     for (int group : plan.getGroupsList()) {
       if (!cuts.containsKey(group)) {
         throw ArchiveException.createRefused(
-            "the archive is incomplete: history %d has no base snapshot of group %d%s"
-                .formatted(source.getNumber(), group, until == null ? "" : " at " + until));
+            "the archive is incomplete: history %d has no base snapshot of group %d%s%s"
+                .formatted(
+                    source.getNumber(),
+                    group,
+                    until == null ? "" : " at " + until,
+                    describeEarlierRestore(source.history())));
       }
     }
     return plan.putAllCuts(cuts).build();
+  }
+
+  private static String describeEarlierRestore(History history) {
+    return history.getNumber() == 1
+        ? ""
+        : ". To restore the history before it, which loses later work, use --restore-until="
+            + Instant.ofEpochMilli(history.getCreationTimeMs() - 1);
   }
 
   void probeStore() throws IOException {

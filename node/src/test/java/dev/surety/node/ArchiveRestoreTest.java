@@ -14,6 +14,7 @@ import dev.surety.archive.proto.Entry;
 import dev.surety.archive.proto.History;
 import dev.surety.client.AdminClient;
 import dev.surety.client.SuretyClient;
+import dev.surety.core.metadata.Groups;
 import dev.surety.node.archive.ArchiveStatus;
 import dev.surety.protocol.ClusterConfiguration;
 import dev.surety.protocol.ClusterMetadata;
@@ -197,6 +198,64 @@ class ArchiveRestoreTest {
 
     cluster.checkEvents("a");
     assertThat(getMetadata().getArchive().getHistoryNumber()).isEqualTo(2);
+  }
+
+  /** Later times would hide that the archive was disabled, and which appends it lacks. */
+  @Test
+  void reportsTheEndTimesOfAnEarlierRestoreUntilItIsConfirmed() throws Exception {
+    startArchived("a");
+    cluster.stopAll();
+    Instant firstEnd = Instant.now();
+    for (int round = 1; round <= 3; round++) {
+      restoreCluster("a");
+      waitUntilActive();
+      assertThat(listEndTimes()).isNotEmpty().allMatch(firstEnd::isAfter);
+      if (round == 3) {
+        callAdmin(AdminClient::confirmArchiveComplete);
+      }
+      cluster.stopAll();
+    }
+    restoreCluster("a");
+
+    assertThat(listEndTimes()).isNotEmpty().allMatch(firstEnd::isBefore);
+  }
+
+  @Test
+  void refusesToEnableTheArchiveOnAClusterThatARestoreHasReplaced() throws Exception {
+    startArchived("a");
+    callAdmin(AdminClient::disableArchive);
+    TestCluster old = cluster;
+    restoreCluster("a");
+    callAdmin(AdminClient::disableArchive);
+    callAdmin(admin -> admin.enableArchive(url, null));
+    waitUntilActive();
+    cluster = old;
+
+    assertThatThrownBy(() -> callAdmin(admin -> admin.enableArchive(url, null)))
+        .hasMessageContaining("another cluster was restored from this archive");
+    callAdmin(admin -> admin.enableArchive(url + "2", null));
+    waitUntilActive();
+  }
+
+  @Test
+  void namesARestoreThatWorksIfTheNewestHistoryHasNoBase() throws Exception {
+    startArchived("a");
+    appendArchivedEvents();
+    ClusterMetadata metadata = getMetadata();
+    cluster.stopAll();
+    String option;
+    try (Archive archive = Archive.openArchive(url)) {
+      History empty =
+          archive.startHistory(
+              metadata.getConfiguration().getClusterId(), Groups.listGroups(metadata), "empty");
+      option = "--restore-until=" + Instant.ofEpochMilli(empty.getCreationTimeMs() - 1);
+    }
+    TestCluster refused = addCluster();
+    refused.startNode("a", "--restore-from=" + url);
+    takeFailure(refused, option);
+    restoreCluster(new String[] {"a"}, option);
+
+    cluster.checkEvents("a");
   }
 
   @Test
@@ -554,6 +613,12 @@ class ArchiveRestoreTest {
             .build()) {
       return call.apply(client.getAdmin());
     }
+  }
+
+  private List<Instant> listEndTimes() {
+    return callAdmin(AdminClient::getArchive).findValuesAsText("ends_at").stream()
+        .map(Instant::parse)
+        .toList();
   }
 
   private List<Path> listArchiveFiles() throws IOException {

@@ -165,7 +165,7 @@ public final class ArchiveRestorer implements ControllerRunner.Creator, AutoClos
               .build(),
           ArchiveRestore.newBuilder()
               .setSource(source)
-              .setHistory(history.toByteString())
+              .setHistory(archived.datedHistory().toByteString())
               .setLossReason(archived.lossReason())
               .build(),
           source.getTestCopy()

@@ -2,6 +2,7 @@ package dev.surety.node.archive;
 
 import dev.surety.archive.Archive;
 import dev.surety.archive.RestoreReader;
+import dev.surety.archive.proto.Cut;
 import dev.surety.archive.proto.History;
 import dev.surety.core.metadata.Groups;
 import dev.surety.core.metadata.MetadataRules;
@@ -31,8 +32,10 @@ import java.util.function.BinaryOperator;
  * @param metadata has the newest configuration of any group
  * @param lossReason why a restore to these cuts loses history, or empty
  * @param nextRecoveryCount for the restore
+ * @param datedHistory the plan, with the end times on which the operator decides
  */
-public record ArchivedCluster(ClusterMetadata metadata, String lossReason, int nextRecoveryCount) {
+public record ArchivedCluster(
+    ClusterMetadata metadata, String lossReason, int nextRecoveryCount, History datedHistory) {
   private static final Comparator<ClusterConfiguration> AGE_ORDER =
       Comparator.comparingLong(ClusterConfiguration::getVersion);
 
@@ -67,6 +70,7 @@ public record ArchivedCluster(ClusterMetadata metadata, String lossReason, int n
     ClusterConfiguration newest = Collections.max(configurations.values(), AGE_ORDER);
     FeatureVersions.requireSupported("The archive", newest.getFeatureVersion());
 
+    ClusterMetadata archived = metadata.build();
     long recordedNumber = metadata.getArchive().getHistoryNumber();
     long newestNumber =
         plan.getNumber() > 0
@@ -77,7 +81,37 @@ public record ArchivedCluster(ClusterMetadata metadata, String lossReason, int n
     return new ArchivedCluster(
         metadata.setConfiguration(newest).build(),
         findLossReason(archive, plan, recordedNumber, configurations),
-        Math.toIntExact(Math.max(usedCount, newest.getRecoveryCount()) + 1));
+        Math.toIntExact(Math.max(usedCount, newest.getRecoveryCount()) + 1),
+        inheritEndTimes(archive, plan, archived));
+  }
+
+  /**
+   * An unconfirmed restore archives entries too. Their times would hide that the archive was
+   * disabled before that restore, and which appends it lacks, so its end times still apply.
+   */
+  private static History inheritEndTimes(Archive archive, History plan, ClusterMetadata archived)
+      throws IOException {
+    History.Builder dated = plan.toBuilder();
+    History history = plan;
+    while (history.getParentNumber() > archived.getArchive().getHistoryNumber()) {
+      history = archive.readHistory(history.getParentNumber());
+      limitEndTimes(dated, history);
+    }
+    if (archived.getConfiguration().getArchive().getAwaitsConfirmation()) {
+      limitEndTimes(dated, History.parseFrom(archived.getArchiveRestore().getHistory()));
+    }
+    return dated.build();
+  }
+
+  private static void limitEndTimes(History.Builder dated, History earlier) {
+    earlier
+        .getCutsMap()
+        .forEach(
+            (group, limit) -> {
+              Cut cut = dated.getCutsOrThrow(group);
+              long timeMs = Math.min(cut.getTimeMs(), limit.getTimeMs());
+              dated.putCuts(group, cut.toBuilder().setTimeMs(timeMs).build());
+            });
   }
 
   private static ClusterMetadata readMetadataBase(RestoreReader reader) throws IOException {

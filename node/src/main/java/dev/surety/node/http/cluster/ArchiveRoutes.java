@@ -20,6 +20,7 @@ import dev.surety.protocol.ConfirmRestore;
 import dev.surety.protocol.MetadataCommand;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -104,9 +105,29 @@ public final class ArchiveRoutes {
                 "url: it has the archive of cluster %s. Use an empty directory or prefix"
                     .formatted(newest.getClusterId()));
           }
+          if (newest != null && !metadata.hasArchive()) {
+            requireNotReplaced(archive, newest, metadata);
+          }
           archive.probeStore();
           return command;
         });
+  }
+
+  /** A restored cluster has the id of the old one, whose next history would fence it. */
+  private static void requireNotReplaced(Archive archive, History newest, ClusterMetadata metadata)
+      throws IOException {
+    History restore = newest;
+    while (restore.getParentNumber() == 0 && restore.getNumber() > 1) {
+      restore = archive.readHistory(restore.getNumber() - 1);
+    }
+    History own = History.parseFrom(metadata.getArchiveRestore().getHistory());
+    if (restore.getParentNumber() > 0 && !restore.getRequestId().equals(own.getRequestId())) {
+      throw new ApiException(
+          409,
+          ("url: another cluster was restored from this archive at %s, and would be fenced. Stop"
+                  + " one of the two. To keep this one, use an empty directory or prefix")
+              .formatted(Instant.ofEpochMilli(restore.getCreationTimeMs())));
+    }
   }
 
   private void disableArchive(Exchange exchange) {
