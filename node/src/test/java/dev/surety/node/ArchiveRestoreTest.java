@@ -41,6 +41,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Real nodes archive to a directory, and are restored from it. */
 class ArchiveRestoreTest {
@@ -310,6 +311,25 @@ class ArchiveRestoreTest {
     cluster.appendEvents("a", 60);
     cluster.runScript("mv ../hidden ../archive");
     takeFailure(cluster, "--restore-from " + url);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void pausesProvidersIfItIsDisabledBeforeRebootedDisksAreChecked(boolean isChecked)
+      throws Exception {
+    startArchived("a");
+    cluster.stopAll();
+    cluster.runScript("rm -r witnesses" + (isChecked ? "" : " && mv ../archive ../hidden"));
+    startNodes(new String[] {"a"});
+    if (isChecked) {
+      waitUntilActive();
+    }
+    callAdmin(AdminClient::disableArchive);
+
+    ClusterConfiguration configuration = getMetadata().getConfiguration();
+    assertThat(configuration.getUnprovedStartCount()).isOne();
+    assertThat(configuration.getAwaitsDiskConfirmation()).isEqualTo(!isChecked);
+    assertThat(configuration.getProviders(0).getPaused()).isEqualTo(!isChecked);
   }
 
   @Test

@@ -42,9 +42,18 @@ public final class ArchiveRules {
   }
 
   static void disableArchive(ClusterMetadata.Builder state) {
-    if (state.hasArchive()) {
-      state.clearArchive().getConfigurationBuilder().getArchiveBuilder().clearBarrier();
+    if (!state.hasArchive()) {
+      return;
     }
+    ClusterConfiguration.Builder configuration = state.getConfigurationBuilder();
+    if (configuration.getArchive().getBarrier()
+        && configuration.getUnprovedStartCount() > 0
+        && state.getArchive().getExactFromMs() == 0) {
+      // Some group may not have compared its log with the archive since the reboot.
+      RestoreRules.requireDiskConfirmation(configuration);
+    }
+    configuration.getArchiveBuilder().clearBarrier();
+    state.clearArchive();
   }
 
   static void advanceArchive(ClusterMetadata.Builder state, AdvanceArchive command) {

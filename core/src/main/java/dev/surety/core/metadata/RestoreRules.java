@@ -44,7 +44,16 @@ public final class RestoreRules {
     state.putAllUnprovedStartIds(command.getStartIdsMap());
     ClusterConfiguration.Builder configuration = state.getConfigurationBuilder();
     configuration.setUnprovedStartCount(configuration.getUnprovedStartCount() + 1);
-    if (!configuration.getArchive().getBarrier() && configuration.getProvidersCount() > 0) {
+    if (!configuration.getArchive().getBarrier()) {
+      requireDiskConfirmation(configuration);
+    } else if (state.hasArchive()) {
+      // It is set again once every group has passed its check and archived this configuration.
+      state.getArchiveBuilder().clearExactFromMs();
+    }
+  }
+
+  static void requireDiskConfirmation(ClusterConfiguration.Builder configuration) {
+    if (configuration.getProvidersCount() > 0) {
       configuration.setAwaitsDiskConfirmation(true);
       configuration.getProvidersBuilderList().forEach(provider -> provider.setPaused(true));
     }
