@@ -2,9 +2,10 @@
 """Runs a list of faults and restores under load with an archive, and checks every effect by its payload.
 
 Usage: archive__load_faults_and_restores.py [STEP[:ARGUMENT] ...]. Each step is a method run_STEP of Steps.
-ARCHIVE_SEED selects the load, ARCHIVE_URL replaces the directory, and PREVIOUS_LAUNCHER starts the first nodes.
+ARCHIVE_SEED selects the load, ARCHIVE_URL replaces the directory, and PREVIOUS_LAUNCHER names 0.3.0 for the step upgrade.
 Expected: no repeated, reordered or false effect, and no outcome_unknown unless a step loses history.
 """
+import json
 import os
 import random
 import shutil
@@ -30,7 +31,8 @@ class Steps:
             support.report_failures([f"expected that {description}"], "")
 
     def wait_until_ready(self) -> None:
-        self.require_behaviour(self.deployment.wait_until_ready(90), "the nodes are ready within 90 s")
+        wait_until(lambda: self.deployment.wait_until_ready(0) or self.deployment.list_exited_nodes(), 90)
+        self.require_behaviour(self.deployment.wait_until_ready(10), "the nodes are ready within 100 s")
 
     def wait_until_active(self) -> None:
         is_active = wait_until(lambda: self.deployment.request_json("/v1/archive")["state"] == "active", 60)
@@ -75,12 +77,14 @@ class Steps:
         self.wait_for_effects()
 
     def run_upgrade(self) -> None:
+        self.deployment.write_providers(self.deployment.providers)
         for node in self.deployment.nodes:
             self.deployment.stop_nodes([node])
             self.deployment.restart_node(node)
             self.wait_until_ready()
         has_version = wait_until(lambda: self.deployment.request_json("/v1/cluster")["feature_version"] >= 3, 60)
         self.require_behaviour(has_version, "the feature version rises within 60 s")
+        self.deployment.replace_worker()
 
     def run_deploy(self) -> None:
         self.deployment.processor_version += 1
@@ -218,6 +222,22 @@ class Steps:
         self.deployment.kill_nodes(self.deployment.nodes)
         self.run_restore("3")
 
+    def run_disable_on_images(self) -> None:
+        """The images cannot reach the archive, so the operator disables it. Nobody has vouched for the disks."""
+        self.replace_with_images()
+        self.workload.accept_loss()
+        self.deployment.break_archive()
+        self.deployment.reboot_nodes()
+        self.wait_until_ready()
+        request_count = self.deployment.provider.request_counts.total()
+        if scenario.HAS_TRIGGER:
+            self.deployment.run_operator("archive", "disable")
+        time.sleep(20)
+        effects = self.workload.list_effects()
+        repeated_count = len(effects) - len(set(effects))
+        sent_count = self.deployment.provider.request_counts.total() - request_count
+        scenario.finish_check(not sent_count, f"requests={sent_count} (limit 0) repeated_effects={repeated_count}", {})
+
     def run_copies(self) -> None:
         """Loses history. Producers do not repeat their appends, because that would repeat lost work."""
         self.replace_with_images()
@@ -284,7 +304,9 @@ class Steps:
         self.deployment.break_archive()
         padding = os.urandom(250_000).hex()
         for index in range(150):
-            events = [{"id": f"{time.monotonic_ns()}-{number}", "type": "noise", "data": padding} for number in range(8)]
+            events = [
+                {"id": f"{time.monotonic_ns()}-{number}", "type": "noise", "data": padding} for number in range(8)
+            ]
             self.deployment.request_json(f"/v1/streams/noise-{index % 3}/events", events)
         self.deployment.kill_nodes(self.deployment.nodes[:1])
         self.deployment.restart_node(self.deployment.nodes[0])
@@ -292,7 +314,9 @@ class Steps:
         self.deployment.repair_archive()
         self.wait_for_effects()
         has_caught_up = wait_until(
-            lambda: all(group["lag_ms"] in range(1000) for group in self.deployment.request_json("/v1/archive")["groups"]),
+            lambda: all(
+                group["lag_ms"] in range(1000) for group in self.deployment.request_json("/v1/archive")["groups"]
+            ),
             90,
         )
         self.require_behaviour(has_caught_up, "the archive catches up within 90 s")
@@ -340,21 +364,23 @@ class Steps:
         self.require_behaviour(deployment.list_archive_files() == files, "a copy writes nothing")
 
 
-def main() -> None:
+def run_steps(step_names: list[str]) -> None:
     scenario.prepare_check(900)
     random.seed(os.environ.get("ARCHIVE_SEED", "1"))
     with ArchiveDeployment.create_deployment() as deployment:
         workload = Workload(deployment, os.environ.get("ARCHIVE_SEED", "1"))
         steps = Steps(deployment, workload)
         current_launcher = deployment.launcher
-        deployment.launcher = os.environ.get("PREVIOUS_LAUNCHER", current_launcher)
+        if "upgrade" in step_names:
+            deployment.launcher = os.environ["PREVIOUS_LAUNCHER"]
+            (deployment.directory / "providers.yaml").write_text(json.dumps({"providers": deployment.providers}))
         deployment.start_generation(3)
         deployment.launcher = current_launcher
         steps.wait_until_ready()
         deployment.replace_worker()
         workload.start_producers()
         steps.wait_for_effects()
-        for step in [argument for argument in sys.argv[1:] if not argument.startswith("--")] or DEFAULT_STEPS:
+        for step in step_names:
             log_message(f"step {step}, after {len(deployment.provider.effects)} effects")
             name, *arguments = step.split(":")
             getattr(steps, f"run_{name}")(*arguments)
@@ -366,4 +392,4 @@ def main() -> None:
 
 
 if __name__ == "__main__":
-    main()
+    run_steps([argument for argument in sys.argv[1:] if not argument.startswith("--")] or DEFAULT_STEPS)

@@ -60,6 +60,13 @@ def log_message(message: str) -> None:
     print(f"{time.monotonic() - START_TIME:6.1f} {message}", flush=True)
 
 
+class UnthrottledHandler(blackbox.ProviderHandler):
+    """Answers 500 instead of 429, because throttling at random lowers the rate without a limit."""
+
+    def send_state(self, status: int, state: str) -> None:
+        super().send_state(500 if status == 429 else status, state)
+
+
 class ArchiveDeployment(scenario.Deployment):
     """Each generation of nodes has a loopback address of its own, so that two can run at once."""
 
@@ -68,10 +75,12 @@ class ArchiveDeployment(scenario.Deployment):
         self.provider.shutdown()
         self.provider.server_close()
         self.provider = support.ContractProvider(0.06)
+        self.provider.RequestHandlerClass = UnthrottledHandler
         (directory / "secret").write_text(PROVIDER_SECRET)
-        self.write_providers(
-            self.provider.start_serving(call_timeout="1s", max_sender_pause="5s", token=f"file:{directory}/secret")
+        self.providers = self.provider.start_serving(
+            call_timeout="1s", max_sender_pause="5s", token=f"file:{directory}/secret"
         )
+        self.write_providers(self.providers)
         self.archive_directory = directory / "mount" / "archive"
         self.archive_directory.mkdir(parents=True)
         self.archive_url = os.environ.get("ARCHIVE_URL", str(self.archive_directory))
@@ -176,7 +185,9 @@ class ArchiveDeployment(scenario.Deployment):
         return len(list(self.archive_directory.glob("histories/*/*")))
 
     def count_archived_secrets(self) -> int:
-        return sum(secret.encode() in path.read_bytes() for path in self.list_archive_files() for secret in self.secrets)
+        return sum(
+            secret.encode() in path.read_bytes() for path in self.list_archive_files() for secret in self.secrets
+        )
 
     def print_logs(self, line_count: int = 8) -> None:
         for child in [node["child"] for node in self.nodes] + ([self.worker] if self.worker else []):
