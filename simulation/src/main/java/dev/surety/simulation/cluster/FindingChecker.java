@@ -45,7 +45,9 @@ final class FindingChecker {
         }
         if (!isChange && note.getKind() == NoteKind.NOTE_KIND_RESOLUTION) {
           require(
-              found == Knowledge.NO_EFFECT && deferredOffsets.remove(note.getObligationOffset()),
+              found == Knowledge.NO_EFFECT
+                  && deferredOffsets.remove(note.getObligationOffset())
+                  && isDismissed(records, note.getObligationOffset()),
               "a resolution is repeated",
               note);
         } else if (note.getKind() != NoteKind.NOTE_KIND_UNSPECIFIED) {
@@ -63,6 +65,14 @@ final class FindingChecker {
         listFeedOffsets(stream, log).equals(reportedOffsets),
         "findings in the feed differ",
         stream);
+  }
+
+  private static boolean isDismissed(List<StreamRecord> records, long offset) {
+    return records.stream()
+        .map(StreamRecord::getOperatorAction)
+        .anyMatch(
+            action ->
+                action.getAction().equals("dismiss") && action.getObligationOffset() == offset);
   }
 
   private static List<Long> listFeedOffsets(String stream, OutcomeLog log) {

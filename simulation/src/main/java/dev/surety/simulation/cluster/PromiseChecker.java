@@ -52,6 +52,9 @@ final class PromiseChecker {
     /** The key was barred by an abort that rule R4 allows, or before a restore. */
     boolean mayBeDeclined;
 
+    /** Its key was recorded before a restore, so a lost history may have barred it. */
+    boolean predatesRestore;
+
     /** The provider answers every poll from the end of the faults until it has finished. */
     boolean pendingForLong;
 
@@ -281,6 +284,7 @@ final class PromiseChecker {
       tracked.effectCount = beforeRestore.effectCount;
       tracked.rejected = beforeRestore.rejected;
       tracked.mayBeDeclined = beforeRestore.mayBeDeclined;
+      tracked.predatesRestore = true;
     }
   }
 
@@ -359,8 +363,10 @@ final class PromiseChecker {
     getTrackedByKey(call).hasDeclinedLookup |= call.kind() == CallKind.CALL_KIND_LOOKUP;
   }
 
+  /** A restore may have forgotten who barred the key. */
   void recordBarredKey(ProviderCall call) {
-    getTrackedByKey(call).mayBeDeclined = true;
+    Tracked tracked = getTrackedByKey(call);
+    tracked.mayBeDeclined |= tracked.predatesRestore;
   }
 
   /** The abort of a withdrawn obligation has the withdrawal's outcome, and excuses no other. */
@@ -369,7 +375,7 @@ final class PromiseChecker {
         getState(call.id().stream())
             .findOpenObligation(new StreamKeys(call.id().stream()), call.id().offset());
     if (open != null && !EffectRules.isWithdrawn(open)) {
-      recordBarredKey(call);
+      getTrackedByKey(call).mayBeDeclined = true;
     }
   }
 

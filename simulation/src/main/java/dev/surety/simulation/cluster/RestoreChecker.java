@@ -5,6 +5,8 @@ import static dev.surety.simulation.cluster.PromiseChecker.require;
 import dev.surety.core.port.ProviderCall;
 import dev.surety.protocol.AppendRequest;
 import dev.surety.protocol.CallKind;
+import dev.surety.protocol.Cause;
+import dev.surety.protocol.EvidenceKind;
 import dev.surety.protocol.ObligationId;
 import dev.surety.protocol.ObligationRecorded;
 import dev.surety.protocol.ObligationSettled;
@@ -29,6 +31,12 @@ final class RestoreChecker {
   private final Set<String> lostEventIds = new HashSet<>();
   private final Map<String, BitSet> oldOffsets = new HashMap<>();
 
+  /** By stream, the number of records in the last backup. */
+  private final Map<String, Integer> backupRecordCounts = new HashMap<>();
+
+  /** The old obligations that have settled unfulfilled since the last restore. */
+  private final Set<ObligationId> withheldIds = new HashSet<>();
+
   /** Since the last restore. */
   private final Set<ObligationId> deniedIds = new HashSet<>();
 
@@ -52,6 +60,8 @@ final class RestoreChecker {
         .forEach(record -> lostEventIds.add(record.getEvent().getId()));
     getOldOffsets(stream).clear();
     getOldOffsets(stream).set(0, keptCount);
+    backupRecordCounts.put(stream, keptCount);
+    withheldIds.clear();
     deniedIds.clear();
     confirmedTimers.clear();
   }
@@ -98,7 +108,11 @@ final class RestoreChecker {
       case OBLIGATION_SETTLED -> {
         ObligationSettled settled = record.getObligationSettled();
         causeOffset = settled.getObligationOffset();
-        recordFinding(new ObligationId(stream, causeOffset), settled.getOutcome());
+        var id = new ObligationId(stream, causeOffset);
+        recordFinding(id, settled.getOutcome());
+        if (isOld(stream, causeOffset)) {
+          checkWithheldOutcome(id, settled);
+        }
       }
       case OBLIGATION_NOTE -> {
         causeOffset = record.getObligationNote().getObligationOffset();
@@ -121,14 +135,16 @@ final class RestoreChecker {
     getOldOffsets(stream).set(records.size(), causeOffset >= 0 && isOld(stream, causeOffset));
   }
 
-  /** After its outcome, the abort of an unused handle may follow. */
+  /** The backup can have the pending abort of an unused handle, whose obligation has settled. */
   void checkRequest(ProviderCall call, boolean isOpen) {
-    require(
-        !isOld(call.id().stream(), call.id().offset())
-            || call.kind() == CallKind.CALL_KIND_LOOKUP
-            || (call.kind() == CallKind.CALL_KIND_ABORT && !isOpen),
-        "old work is sent",
-        call.id());
+    ObligationId id = call.id();
+    if (!isOld(id.stream(), id.offset())) {
+      return;
+    }
+    boolean isCleanup =
+        call.kind() == CallKind.CALL_KIND_ABORT && !isOpen && !withheldIds.contains(id);
+    require(call.kind() == CallKind.CALL_KIND_LOOKUP || isCleanup, "old work is sent", id);
+    require(isInBackup(id), "lookup of work that was recorded after the backup", id);
   }
 
   void checkEffect(ObligationRecorded recorded) {
@@ -143,6 +159,28 @@ final class RestoreChecker {
             || settled.getTag().equals(appliedWorkByKey.get(settled.getIdempotencyKey())),
         "fulfilled by the effect of other work",
         settled);
+  }
+
+  /** Unless an operator decides, a lookup's proof fulfils it, and it is otherwise unknown. */
+  private void checkWithheldOutcome(ObligationId id, ObligationSettled settled) {
+    Outcome outcome = settled.getOutcome();
+    if (outcome.getKind() != OutcomeKind.OUTCOME_KIND_FULFILLED) {
+      withheldIds.add(id);
+    }
+    boolean hasProof =
+        settled.getHistory().getEvidenceList().stream()
+            .anyMatch(evidence -> evidence.getKind() == EvidenceKind.EVIDENCE_KIND_APPLIED);
+    require(
+        !outcome.getOperator().isEmpty()
+            || (hasProof
+                ? outcome.getKind() == OutcomeKind.OUTCOME_KIND_FULFILLED
+                : outcome.getCause() == Cause.CAUSE_OUTCOME_UNKNOWN),
+        "unjustified outcome of withheld work",
+        settled);
+  }
+
+  private boolean isInBackup(ObligationId id) {
+    return id.offset() < backupRecordCounts.getOrDefault(id.stream(), 0);
   }
 
   /** Returns the offset of the record whose age {@code recorded} inherits, or -1. */

@@ -121,10 +121,8 @@ final class SimulatedProvider {
         && cluster.restore.isForgotten(call.provider(), operation.receivedAtMs)) {
       operation.state = EvidenceKind.EVIDENCE_KIND_ABSENT;
     }
-    if (operation.state == EvidenceKind.EVIDENCE_KIND_ABORTED
-        && (cluster.getConfiguration().getRecoveryCount() > 0
-            || cluster.archive.getHistoryNumber() > 0)) {
-      cluster.checker.recordBarredKey(call); // The restore may have forgotten who barred the key.
+    if (operation.state == EvidenceKind.EVIDENCE_KIND_ABORTED) {
+      cluster.checker.recordBarredKey(call);
     }
     if (!operation.answeredByProxy && isAnsweredByProxy(call)) {
       operation.answeredByProxy = true;

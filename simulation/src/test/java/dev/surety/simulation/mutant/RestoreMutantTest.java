@@ -43,13 +43,26 @@ class RestoreMutantTest extends MutantTest {
             POLICY,
             "Attempts.assumeForgottenAttempt(result.build(), provider, recoveredAtMs)",
             "result.build()",
-            Detector.simulate("untrue outcome|effect after")),
+            Detector.simulate("unjustified outcome of withheld work")),
         new Mutant(
             "ANY_LOOKUP_FULFILS",
             POLICY,
             "evidence.getKind() == EvidenceKind.EVIDENCE_KIND_APPLIED && hasOwnKey(obligation)",
             "true",
-            Detector.simulate("untrue outcome")),
+            Detector.simulate("unjustified outcome of withheld work")),
+        new Mutant(
+            "PROOF_OF_WITHHELD_WORK_IS_IGNORED",
+            POLICY,
+            "evidence.getKind() == EvidenceKind.EVIDENCE_KIND_APPLIED && hasOwnKey(obligation)",
+            "false",
+            Detector.simulate("unjustified outcome of withheld work")),
+        new Mutant(
+            "WITHHELD_WORK_GETS_A_CLEANUP",
+            "core.obligation.CleanupApplier",
+            "settled.getWithheld() && outcome.getKind() != OutcomeKind.OUTCOME_KIND_FULFILLED",
+            "false",
+            Detector.runTest(
+                "core.RestorePolicyTest#obligationOfTheBackupGetsAtMostOneLookupAndNoOtherCall")),
         new Mutant(
             "DENIAL_OUTLIVES_A_RESTORE",
             POLICY,
