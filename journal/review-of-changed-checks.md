@@ -1,0 +1,43 @@
+# A second reading of the checks that 0.4.0 changed
+
+Many checks went with the mechanisms that 0.4.0 replaces. A model that wrote none of those changes compared them with a5a306fe.
+
+## Too wide, and now narrowed
+
+| Checker | It accepted | It now requires |
+|---|---|---|
+| `PromiseChecker`, `RestoreChecker` | `outcome_unknown` for any work from before a restore | `fulfilled` if a lookup has found the effect, and otherwise `outcome_unknown`, unless an operator decides. The mutant `PROOF_OF_WITHHELD_WORK_IS_IGNORED` checks that |
+| `RestoreChecker` | A lookup of any old work, and an abort of any that had settled | That the obligation is in the backup. No abort follows a withheld one that is unfulfilled |
+| `PromiseChecker` | `declined` for any barred key after any restore, also from the archive | That the key was recorded before the restore |
+| `FindingChecker` | One repeated resolution after any denial | That an operator has dismissed the obligation |
+
+None of these hid a bug in `bin/simulate seeds 0 300`, or in the seeds of the billing, rerun and archive tests.
+
+A wrong guess: the simulation would detect a cleanup call for withheld work. That mutant survived 5,000 seeds, since no simulated contract has `cleanup`.
+`RestorePolicyTest` detects it, and is now its detector.
+
+## Read, and justified
+
+| Subject | Verdict |
+|---|---|
+| The deploy, rebuild, timer, field, billing, rerun, final and consensus checkers, and the explorer | Each exemption follows a documented rule. The deploy checker now requires the cause of a park at an undeclared type |
+| `repro/history_check.py` | Two new excuses for a park follow the manual, and that for an undeclared type is narrower. A registration may lag by 30 s |
+| The audit | A wrong effect counts as a mock's stall only for a key that the mock may have decided after `request_lifetime`. The exit status is then 3, not 0 |
+| The harness's checker | Unchanged |
+| 24 deleted mutants | Their rules are gone, or apply only to old log entries, whose digests `PinnedLogTest` pins |
+| 34 tests with a changed assertion | Each follows a documented change, or is stricter. No test is disabled, and no `@ExpectedToFail` is new |
+| `repro/regressions.txt` | It lost one script, about confirming a secret after a restore, which no longer exists |
+| `docs/guarantees.md` | The five promises are unchanged. One case of `outcome_unknown` was added after seed 25692 showed it: a copy that keeps its key, with a cached error and a decline |
+
+## Still loose
+
+- The simulation does not require that withheld work gets its lookup. Only `RestorePolicyTest` and a count of fulfilled work do.
+- `RebuildChecker` accepts every `event_failed`, so it would miss a needless failure for an unknown field. After a rebuild under feature version 2, it also accepts any `state_rebuilt`.
+- After a restore from the archive, a key that the lost history barred ends as `declined`. The checker accepts that, and the manual does not mention it.
+- The consensus simulation runs only this build. Its mixed clusters went with 0.2.0, and none has 0.3.0.
+
+## Not reviewed
+
+- Of the deleted tests and scripts, about 20 were read. The others were compared with their replacements by name.
+- Changes to fixtures, to the helper methods of tests and to the simulated workloads, other than the provider, the clients and the restore's operator.
+- `ReplayChecker`, `ArchiveModel`, and changes to tests that are new since a5a306fe, other than `FindingChecker`.
