@@ -179,6 +179,20 @@ class ArchiveRestoreTest {
         .isFalse();
   }
 
+  /** The manual advises this, so that the next loss of every disk restores to the end. */
+  @Test
+  void restartsWithoutTheTimeOfItsRestore() throws Exception {
+    startArchived("a");
+    appendArchivedEvents();
+    cluster.stopAll();
+    restoreCluster(new String[] {"a"}, "--restore-until=" + Instant.now());
+    cluster.stopAll();
+    startNodes(new String[] {"a"}, "--restore-from=" + url);
+
+    appendArchivedEvents();
+    assertThat(cluster.failures).isEmpty();
+  }
+
   @Test
   void continuesARestoreThatIsInterruptedAtEachStep() throws Exception {
     startArchived("a");

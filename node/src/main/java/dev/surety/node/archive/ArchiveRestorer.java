@@ -101,7 +101,7 @@ public final class ArchiveRestorer implements ControllerRunner.Creator, AutoClos
           ? describeStep("Verifying the archive", planTask)
           : Objects.requireNonNullElse(controllerStep, "Adopting the cluster's metadata");
     }
-    if (source != null && !source.equals(current.getArchiveRestore().getSource())) {
+    if (source != null && !isSameRestore(source, current.getArchiveRestore().getSource())) {
       throw new IOException(
           "--restore-from needs an empty data directory on every node, but this node or a peer has"
               + " the data of a cluster that these options did not create. To restore, stop every"
@@ -120,6 +120,11 @@ public final class ArchiveRestorer implements ControllerRunner.Creator, AutoClos
   public void close() {
     executor.shutdownNow();
     executor.close();
+  }
+
+  /** An operator removes --restore-until afterwards, so that a later restore ignores it. */
+  private static boolean isSameRestore(RestoreSource given, RestoreSource recorded) {
+    return given.equals(recorded) || given.equals(recorded.toBuilder().clearUntilMs().build());
   }
 
   /** Repeats {@code work} after the store's failures, and ends the node after any other. */
