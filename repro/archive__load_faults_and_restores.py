@@ -84,7 +84,7 @@ class Steps:
             self.wait_until_ready()
         has_version = wait_until(lambda: self.deployment.request_json("/v1/cluster")["feature_version"] >= 3, 60)
         self.require_behaviour(has_version, "the feature version rises within 60 s")
-        self.deployment.replace_worker()
+        self.wait_for_effects()
 
     def run_deploy(self) -> None:
         self.deployment.processor_version += 1
@@ -211,32 +211,35 @@ class Steps:
         self.deployment.load_images()
 
     def run_images(self) -> None:
+        """Lookups and aborts do not wait for the archive, so only sends are forbidden."""
         self.replace_with_images()
         time.sleep(3)
+        paths = self.deployment.provider.paths
+        paths.clear()
         self.deployment.reboot_nodes()
-        request_count = self.deployment.provider.request_counts.total()
         self.require_behaviour(wait_until(self.deployment.list_exited_nodes, 60), "a node on an old image exits")
         time.sleep(4)
-        self.deployment.print_logs(2)
-        self.require_behaviour(self.deployment.provider.request_counts.total() == request_count, "images send nothing")
+        log_message(f"the images called {paths}")
+        self.require_behaviour(all(path.count("/") > 1 for path in paths), "the images make no send")
         self.deployment.kill_nodes(self.deployment.nodes)
         self.run_restore("3")
 
     def run_disable_on_images(self) -> None:
-        """The images cannot reach the archive, so the operator disables it. Nobody has vouched for the disks."""
+        """The images cannot reach the archive, so the operator disables it. Ends the run."""
         self.replace_with_images()
         self.workload.accept_loss()
         self.deployment.break_archive()
         self.deployment.reboot_nodes()
         self.wait_until_ready()
-        request_count = self.deployment.provider.request_counts.total()
-        if scenario.HAS_TRIGGER:
-            self.deployment.run_operator("archive", "disable")
+        paths = self.deployment.provider.paths
+        paths.clear()
+        self.deployment.run_operator("archive", "disable")
         time.sleep(20)
         effects = self.workload.list_effects()
         repeated_count = len(effects) - len(set(effects))
-        sent_count = self.deployment.provider.request_counts.total() - request_count
-        scenario.finish_check(not sent_count, f"requests={sent_count} (limit 0) repeated_effects={repeated_count}", {})
+        send_count = sum(path.count("/") == 1 for path in paths)
+        figure = f"sends={send_count} (limit 0) lookups_and_aborts={len(paths) - send_count}"
+        scenario.finish_check(not send_count, figure, {"repeated_effect": repeated_count} if repeated_count else {})
 
     def run_copies(self) -> None:
         """Loses history. Producers do not repeat their appends, because that would repeat lost work."""
@@ -379,7 +382,8 @@ def run_steps(step_names: list[str]) -> None:
         steps.wait_until_ready()
         deployment.replace_worker()
         workload.start_producers()
-        steps.wait_for_effects()
+        if "upgrade" not in step_names:  # the worker waits for the new feature version
+            steps.wait_for_effects()
         for step in step_names:
             log_message(f"step {step}, after {len(deployment.provider.effects)} effects")
             name, *arguments = step.split(":")

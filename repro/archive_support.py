@@ -63,6 +63,12 @@ def log_message(message: str) -> None:
 class UnthrottledHandler(blackbox.ProviderHandler):
     """Answers 500 instead of 429, because throttling at random lowers the rate without a limit."""
 
+    def parse_request(self) -> bool:
+        is_valid = super().parse_request()
+        if is_valid:
+            self.server.paths.append(self.path)
+        return is_valid
+
     def send_state(self, status: int, state: str) -> None:
         super().send_state(500 if status == 429 else status, state)
 
@@ -75,6 +81,7 @@ class ArchiveDeployment(scenario.Deployment):
         self.provider.shutdown()
         self.provider.server_close()
         self.provider = support.ContractProvider(0.06)
+        self.provider.paths = []
         self.provider.RequestHandlerClass = UnthrottledHandler
         (directory / "secret").write_text(PROVIDER_SECRET)
         self.providers = self.provider.start_serving(
@@ -105,6 +112,7 @@ class ArchiveDeployment(scenario.Deployment):
         for index in range(node_count):
             name, address = f"node-{index + 1}", f"{host}:{support.API_PORT + index}"
             directory = self.directory / f"data-{self.generation}-{name}"
+            pathlib.Path(f"{directory}-witness").mkdir()
             arguments = ["node", "--id", name, "--data", str(directory), "--listen", address, "--peers", peers]
             arguments += ["--token-file", str(self.token_file), "--config", str(self.directory / "providers.yaml")]
             arguments += ["--witness-directory", f"{directory}-witness", *options]
