@@ -16,7 +16,11 @@ and to create a cluster from it on any number of empty nodes, with a crash allow
 ## Old disk images
 The first design compared indexes: a group whose log ends before its cut has lost entries. But appends go on while the archive is unreachable, so the log
 of an image can grow past the cut, with other entries. A leader therefore also compares the last archived proposal with its own. `ArchiveRestoreTest` has that case.
-Terms would not do, because images use them again. If the log no longer has that entry, only the indexes are compared, which is a known gap.
+Terms would not do, because images use them again.
+
+If the log no longer has that entry, the first version compared only the indexes, so images that ran through a long outage of the archive could repeat effects.
+Refusing always would stall every leader that a snapshot has just installed. Comparing `unproved_start_count` with that of the newest base fails too: an image counts the same number again.
+So the metadata records `checked_start_count` once every group has archived the configuration of an unproved start. Until then, a leader that cannot compare uploads nothing.
 
 Two more orderings matter. The leader confirms its leadership after it has read the cut, or a deposed one would take its successor's uploads for a loss.
 And no node touches the archive until it has seen a partition leader: the metadata group of restored disks elects before the recovery is recorded.

@@ -14,6 +14,7 @@ import dev.surety.archive.proto.Entry;
 import dev.surety.archive.proto.History;
 import dev.surety.client.AdminClient;
 import dev.surety.client.SuretyClient;
+import dev.surety.core.metadata.ArchiveRules;
 import dev.surety.core.metadata.Groups;
 import dev.surety.node.archive.ArchiveStatus;
 import dev.surety.protocol.ClusterConfiguration;
@@ -313,6 +314,7 @@ class ArchiveRestoreTest {
     appendArchivedEvents();
     assertThat(getMetadata().getConfiguration().getUnprovedStartCount()).isOne();
     assertThat(getMetadata().getConfiguration().getProviders(0).getPaused()).isFalse();
+    cluster.waitUntil("the start is checked", () -> !ArchiveRules.hasUncheckedStart(getMetadata()));
     cluster.stopAll();
 
     // A copy of a directory is recognized as one, so the archive is made newer than the disk.
@@ -468,6 +470,30 @@ class ArchiveRestoreTest {
     cluster.stopAll();
     restoreCluster("a");
 
+    cluster.checkEvents("a");
+  }
+
+  @Test
+  void waitsForTheOperatorAfterARebootIfTheLogCannotBeComparedWithTheArchive() throws Exception {
+    startArchived("a");
+    cluster.stopAll();
+    cluster.runScript("rm -r witnesses && mv ../archive ../hidden");
+    startNodes(new String[] {"a"});
+    cluster.appendEvents("a", 360);
+    Path firstSegment = listFiles(cluster.getDataDirectory("a").resolve("raft/wal")).getFirst();
+    cluster.waitUntil("the log is compacted", () -> !Files.exists(firstSegment));
+    cluster.runScript("mv ../hidden ../archive");
+    cluster.waitUntil(
+        "the status names the remedy",
+        () -> callAdmin(AdminClient::getArchive).toString().contains("may be old images"));
+    assertThat(ArchiveRules.hasUncheckedStart(getMetadata())).isTrue();
+
+    callAdmin(AdminClient::disableArchive);
+    callAdmin(admin -> admin.enableArchive(url, null));
+    waitUntilActive();
+    appendArchivedEvents();
+    cluster.stopAll();
+    restoreCluster("a");
     cluster.checkEvents("a");
   }
 

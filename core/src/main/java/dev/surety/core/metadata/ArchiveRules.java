@@ -32,6 +32,7 @@ public final class ArchiveRules {
     ArchiveSettings settings = command.getEnableArchive();
     if (!state.hasArchive()) {
       state.setArchive(settings.toBuilder().clearHistoryNumber().clearExactFromMs());
+      markStartsChecked(state);
     } else if (state.getArchive().getUrl().equals(settings.getUrl())) {
       state.getArchiveBuilder().setRetentionMs(settings.getRetentionMs());
     } else {
@@ -61,7 +62,12 @@ public final class ArchiveRules {
     if (!state.hasArchive() || !settings.getRequestId().equals(command.getRequestId())) {
       return;
     }
-    if (settings.getHistoryNumber() == 0) {
+    if (command.hasCheckedStartCount()) {
+      state
+          .getArchiveBuilder()
+          .setCheckedStartCount(
+              Math.max(settings.getCheckedStartCount(), command.getCheckedStartCount()));
+    } else if (settings.getHistoryNumber() == 0) {
       state.getArchiveBuilder().setHistoryNumber(command.getHistoryNumber());
     } else if (command.getStartBarrier()) {
       state.getConfigurationBuilder().getArchiveBuilder().setBarrier(true);
@@ -84,10 +90,24 @@ public final class ArchiveRules {
                   .formatted(configuration.getRecoveryCount(), configuration.getRecoveryId()))
           .clearHistoryNumber()
           .clearExactFromMs();
+      markStartsChecked(state);
     }
     if (configuration.getArchive().getAwaitsConfirmation()) {
       state.getConfigurationBuilder().getArchiveBuilder().clearAwaitsConfirmation();
     }
+  }
+
+  /** Whether the disks may be images that lack archived entries. */
+  public static boolean hasUncheckedStart(ClusterMetadata state) {
+    return state.getConfiguration().getUnprovedStartCount()
+        > state.getArchive().getCheckedStartCount();
+  }
+
+  /** A new history has nothing from before the earlier starts. */
+  private static void markStartsChecked(ClusterMetadata.Builder state) {
+    state
+        .getArchiveBuilder()
+        .setCheckedStartCount(state.getConfiguration().getUnprovedStartCount());
   }
 
   static void checkResume(ClusterMetadata state, SetProviderPaused command) {
@@ -180,6 +200,7 @@ public final class ArchiveRules {
                 .setTestCopy(settings == null));
     if (settings != null) {
       state.setArchive(settings);
+      markStartsChecked(state);
     }
     if (!restore.getLossReason().isEmpty()) {
       recordLoss(state);

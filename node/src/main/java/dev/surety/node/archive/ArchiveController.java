@@ -2,6 +2,7 @@ package dev.surety.node.archive;
 
 import dev.surety.archive.Archive;
 import dev.surety.archive.proto.History;
+import dev.surety.core.metadata.ArchiveRules;
 import dev.surety.core.metadata.Groups;
 import dev.surety.node.MetadataService;
 import dev.surety.protocol.AdvanceArchive;
@@ -64,6 +65,11 @@ final class ArchiveController {
       if (status.holdsForAllGroups(
           group -> group.getArchivedVersion() >= configuration.getVersion())) {
         submitStep(step.setExactFromMs(nowMs));
+      }
+    } else if (ArchiveRules.hasUncheckedStart(status.metadata())) {
+      if (status.holdsForAllGroups(
+          group -> group.getArchivedVersion() >= configuration.getVersion())) {
+        submitStep(step.setCheckedStartCount(configuration.getUnprovedStartCount()));
       }
     } else if (history != null && nowMs >= nextDeletionMs) {
       deleteExpired(history, settings.getRetentionMs(), nowMs);

@@ -193,7 +193,8 @@ final class GroupUploader {
   }
 
   private void checkLog(ArchiveSession session) throws IOException {
-    LogCheck.Result result = checkTask.pollResult(new LogCheck(session, group, log)::runCheck);
+    LogCheck.Result result =
+        checkTask.pollResult(new LogCheck(session, group, log, dependencies.metadata())::runCheck);
     if (result == null) {
       return;
     }

@@ -3,6 +3,8 @@ package dev.surety.node.archive;
 import dev.surety.archive.proto.Base;
 import dev.surety.archive.proto.Batch;
 import dev.surety.archive.proto.Cut;
+import dev.surety.core.metadata.ArchiveRules;
+import dev.surety.node.MetadataService;
 import dev.surety.raft.DeliveredEntries;
 import dev.surety.raft.ReplicatedLog;
 import java.io.IOException;
@@ -16,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * Only a group whose disks are old copies lacks one. Its log may since have grown past the cut, so
  * the last archived entries are compared too.
  */
-record LogCheck(ArchiveSession session, int group, ReplicatedLog log) {
+record LogCheck(ArchiveSession session, int group, ReplicatedLog log, MetadataService metadata) {
   /**
    * Indexes are those of the Raft log.
    *
@@ -48,19 +50,31 @@ record LogCheck(ArchiveSession session, int group, ReplicatedLog log) {
     for (long index = archivedIndex; index > offset; index--) {
       DeliveredEntries own = log.readDelivered(index - offset, 1).get();
       if (own.firstIndex() != index - offset) {
-        return true;
+        return skipComparison();
       }
       if (batch == null || index < batch.getFirstIndex()) {
         batch = session.archive().findBatch(session.history(), group, index);
       }
       if (batch == null) {
-        return true;
+        return skipComparison();
       }
       ByteBuffer ownData = own.proposals().get(index - offset);
       ByteBuffer archivedData = findData(batch, index);
       if (ownData != null || archivedData != null) {
         return Objects.equals(ownData, archivedData);
       }
+    }
+    return true;
+  }
+
+  /** Returns true if the disks are known to be current, and otherwise fails. */
+  private boolean skipComparison() throws IOException, InterruptedException, ExecutionException {
+    if (ArchiveRules.hasUncheckedStart(metadata.readCurrentMetadata().get().getMetadata())) {
+      throw new IOException(
+          "the disks may be old images, and the log has no entry in common with the archive. If"
+              + " the disks are current, run `surety archive disable` and enable the archive"
+              + " again. If they are images, start every node on an empty data directory with"
+              + " --restore-from");
     }
     return true;
   }
