@@ -34,3 +34,8 @@ In 4,000 seeds, 2,493 recorded a start under their ordinary faults. `UnprovedSta
 - A power loss of most nodes needs `surety providers resume`. So does every restart of most nodes, or of a single node, where there is no witness.
 - Such a group also needs the metadata group's quorum before it elects.
 - Images from before feature version 3 are not detected, because that cluster cannot record the start.
+
+## A report that outlived its node
+Consensus seed 84719 never committed again. A removed replica had reported before the start was recorded, and then stopped. Its report stayed in the round, so the record never reached "every node".
+Counting only voters would leave the same stall for a voter of five that dies at that moment. A replica that waits for the record now starts a new round every 2 s, so such a peer counts like one that never answered.
+The first 5,000 seeds had not found it.

@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 public final class DiskCheck {
   private static final long RETRY_NS = 100_000_000;
   private static final long TOKEN_RETRY_NS = 2 * RETRY_NS;
+  private static final long START_RECORD_ROUND_NS = 20 * RETRY_NS;
 
   private final RaftCore core;
   private final DiskCheckPorts ports;
@@ -64,6 +65,7 @@ public final class DiskCheck {
   private Map<String, Long> unrecordedRestore = Map.of();
   private Map<String, Long> unrecordedStarts = Map.of();
   private long nextRequestNs = Long.MIN_VALUE;
+  private long roundStartNs;
   private boolean isSoleVoter;
   private boolean hasNewReports;
   private boolean hasReachedFloor;
@@ -331,10 +333,15 @@ public final class DiskCheck {
                   .map(entry -> "; " + entry.getKey() + " belongs to cluster " + entry.getValue())
                   .collect(Collectors.joining());
     } else if (!earlierReporterIds.containsAll(reports.keySet())) {
+      roundStartNs = nowNs;
       startRound();
     } else if (!awaitStartRecord(verdict, allReports)) {
       passCheck(verdict, nowNs);
       return;
+    } else if (nowNs - roundStartNs >= START_RECORD_ROUND_NS) {
+      // A peer that has stopped since its report would never report the record.
+      roundStartNs = nowNs;
+      startRound();
     }
     Quorums.listMembers(verdict.voters()).forEach(this::addContact);
   }

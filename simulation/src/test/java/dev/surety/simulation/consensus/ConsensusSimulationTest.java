@@ -28,6 +28,11 @@ class ConsensusSimulationTest {
   }
 
   @Test
+  void recoversIfAPeerStopsBeforeItReportsTheRecordOfAnUnprovedStart() {
+    assertThat(ConsensusSimulation.runSeed(84_719).get("unproved starts")).isOne();
+  }
+
+  @Test
   void repeatsASeedExactly() {
     for (long seed = 0; seed < 10; seed++) {
       assertThat(ConsensusSimulation.runSeed(seed)).isEqualTo(ConsensusSimulation.runSeed(seed));
