@@ -7,6 +7,7 @@ import dev.surety.protocol.ArchiveRestore;
 import dev.surety.protocol.ArchiveSettings;
 import dev.surety.protocol.ClusterConfiguration;
 import dev.surety.protocol.ClusterMetadata;
+import dev.surety.protocol.ClusterMetadataOrBuilder;
 import dev.surety.protocol.ConfirmRestore;
 import dev.surety.protocol.CreateCluster;
 import dev.surety.protocol.MetadataCommand;
@@ -47,10 +48,7 @@ public final class ArchiveRules {
       return;
     }
     ClusterConfiguration.Builder configuration = state.getConfigurationBuilder();
-    if (configuration.getArchive().getBarrier()
-        && configuration.getUnprovedStartCount() > 0
-        && state.getArchive().getExactFromMs() == 0) {
-      // Some group may not have compared its log with the archive since the reboot.
+    if (configuration.getArchive().getBarrier() && hasUncheckedStart(state)) {
       RestoreRules.requireDiskConfirmation(configuration);
     }
     configuration.getArchiveBuilder().clearBarrier();
@@ -98,7 +96,7 @@ public final class ArchiveRules {
   }
 
   /** Whether the disks may be images that lack archived entries. */
-  public static boolean hasUncheckedStart(ClusterMetadata state) {
+  public static boolean hasUncheckedStart(ClusterMetadataOrBuilder state) {
     return state.getConfiguration().getUnprovedStartCount()
         > state.getArchive().getCheckedStartCount();
   }

@@ -61,15 +61,14 @@ final class ArchiveController {
       if (status.holdsForAllGroups(group -> group.getArchivedIndex() > 0)) {
         submitStep(step.setStartBarrier(true));
       }
-    } else if (settings.getExactFromMs() == 0) {
+    } else if (ArchiveRules.hasUncheckedStart(status.metadata())
+        || settings.getExactFromMs() == 0) {
       if (status.holdsForAllGroups(
           group -> group.getArchivedVersion() >= configuration.getVersion())) {
-        submitStep(step.setExactFromMs(nowMs));
-      }
-    } else if (ArchiveRules.hasUncheckedStart(status.metadata())) {
-      if (status.holdsForAllGroups(
-          group -> group.getArchivedVersion() >= configuration.getVersion())) {
-        submitStep(step.setCheckedStartCount(configuration.getUnprovedStartCount()));
+        submitStep(
+            ArchiveRules.hasUncheckedStart(status.metadata())
+                ? step.setCheckedStartCount(configuration.getUnprovedStartCount())
+                : step.setExactFromMs(nowMs));
       }
     } else if (history != null && nowMs >= nextDeletionMs) {
       deleteExpired(history, settings.getRetentionMs(), nowMs);
