@@ -21,6 +21,8 @@ Terms would not do, because images use them again.
 If the log no longer has that entry, the first version compared only the indexes, so images that ran through a long outage of the archive could repeat effects.
 Refusing always would stall every leader that a snapshot has just installed. Comparing `unproved_start_count` with that of the newest base fails too: an image counts the same number again.
 So the metadata records `checked_start_count` once every group has archived the configuration of an unproved start. Until then, a leader that cannot compare uploads nothing.
+My first version of that stalled every restore: the seeded replicas count as an unproved start, and their logs begin after the cut. I had run only the two tests of the change, and took the others' slowness for load.
+The comparison now ends at the history's cut.
 
 Two more orderings matter. The leader confirms its leadership after it has read the cut, or a deposed one would take its successor's uploads for a loss.
 And no node touches the archive until it has seen a partition leader: the metadata group of restored disks elects before the recovery is recorded.

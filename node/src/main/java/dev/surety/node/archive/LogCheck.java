@@ -47,7 +47,10 @@ record LogCheck(ArchiveSession session, int group, ReplicatedLog log, MetadataSe
   private boolean hasLastEntries(long archivedIndex, long offset)
       throws IOException, InterruptedException, ExecutionException {
     Batch batch = null;
-    for (long index = archivedIndex; index > offset; index--) {
+    // A restored group was created from the entries up to its history's cut.
+    long restoredIndex =
+        session.history().getCutsOrDefault(group, Cut.getDefaultInstance()).getIndex();
+    for (long index = archivedIndex; index > restoredIndex; index--) {
       DeliveredEntries own = log.readDelivered(index - offset, 1).get();
       if (own.firstIndex() != index - offset) {
         return skipComparison();
