@@ -1,6 +1,6 @@
 # Leads and weak checks after the fixes of 0.3.0
 
-Model testers named these. None is reproduced on real processes unless it says so. The README lists the bugs that are.
+Model testers named these. None is reproduced on real processes unless it says so. [Known issues](../docs/known-issues.md) lists the bugs that are.
 
 ## Leads
 
@@ -10,6 +10,9 @@ Model testers named these. None is reproduced on real processes unless it says s
 | Effects | By reading: a pull request that 0.2.0 opened on the same branch at the time of a GitHub doubt keeps it open, because its marker has no branch |
 | Audit and chaos | [The long runs](audit.md#runs-22-to-24-on-oversubscribed-cores) failed on oversubscribed cores. All three scenarios and the four chaos seeds then passed with a higher priority. A starved mock is the likely but unproved cause of 10 wrong effects and 12 floods. The audit's mocks cannot tell how long a request waited in the kernel |
 | Repin | `providers repin` moves every outdated doubt of an account, also those that began under a secret of another account. A [restore](withheld-work.md) no longer calls for it |
+| Archive | The metadata's rules for it are in no simulation. `checked_start_count` has two node tests, and no tester has tried it. The seeded replicas of a restore count as an unproved start, which is harmless but not intended. Aborts do not wait for the check of old images |
+| Effects | The exhaustive exploration does not cover `Rule.UNCONFIRMED_RESENDS`. The simulation and a mutant do |
+| Chaos | Seed 55930762 failed once, because its processes exited on SIGHUP. It was not repeated |
 | Restore | One run of 0.3.0 logged a `RejectedExecutionException` |
 | Effects | Two waits of an idle lane, of 10 s as `throttled` and of 15 s during faults, are not traced. |
 | Upgrade | A rerun before feature version 2 leaves the replaced outcome in the state until the next rebuild, as 0.2.0 does. That explains all 228 `wrong_state_in_call` of the mixed runs. A mixed run of vendor chaos reported 493 `CHANGED_REQUEST`, and only its samples were traced, to Stripe's changed confirmation body |
@@ -20,7 +23,7 @@ Model testers named these. None is reproduced on real processes unless it says s
 
 | Check | Gap |
 |---|---|
-| `BuildOrderChecker` | It accepts the order of [an open bug](bugs/late-record-reverses-two-builds.md), and simulated workers have exact clocks |
+| `RebuildChecker` | It accepts any `event_failed`, and any `state_rebuilt` after a rebuild at feature version 2. [The review](review-of-changed-checks.md) has more |
 | `history_check.py` | It wrongly objects to the park after a rolled-back rebuild and to `declined` after a keyless abort, and suspects events that an operator skipped |
 
 ## Fixes that no tester has tried to break
