@@ -39,3 +39,4 @@ In 4,000 seeds, 2,493 recorded a start under their ordinary faults. `UnprovedSta
 Consensus seed 84719 never committed again. A removed replica had reported before the start was recorded, and then stopped. Its report stayed in the round, so the record never reached "every node".
 Counting only voters would leave the same stall for a voter of five that dies at that moment. A replica that waits for the record now starts a new round every 2 s, so such a peer counts like one that never answered.
 The first 5,000 seeds had not found it.
+With the fix, 100,000 seeds had no violation. The new rounds hid the mutant `CHECKS_IN_ONE_ROUND`, which removed only the other call of `startRound`. It now keeps the reports in every round.

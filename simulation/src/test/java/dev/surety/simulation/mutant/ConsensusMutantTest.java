@@ -152,8 +152,8 @@ class ConsensusMutantTest extends MutantTest {
         new Mutant(
             "CHECKS_IN_ONE_ROUND",
             "raft.trust.DiskCheck",
-            "else if (!earlierReporterIds.containsAll(reports.keySet()))",
-            "else if (false)",
+            "earlierReporterIds.addAll(reports.keySet()); reports = new TreeMap<>();",
+            "earlierReporterIds.addAll(reports.keySet());",
             runScenario("checkCoversAnEntryThatCommitsBetweenTwoReports")));
   }
 
