@@ -43,3 +43,7 @@ The base has 512 MiB, and the log 512 MiB in entries of 4 KiB for 16 groups. Rea
 | Fence and plan, ms | 65 to 119 | 470 to 558 |
 
 The AWS SDK adds 12 MB of jars, with Apache's HTTP client and without Netty's. Only an `s3://` URL uses them.
+
+## A timeout in the test of paging
+`S3StoreTest` failed once in a full test run: on busy cores, the fourth attempt of one of its 1,010 concurrent PUTs exceeded the default 5 s. Why SeaweedFS was that slow is not traced.
+The tests against the real server check content, so they now allow a minute. The product's default is unchanged, and `S3FaultTest` tests timeouts.

@@ -25,6 +25,12 @@ import software.amazon.awssdk.services.s3.S3Client;
 
 /** A SeaweedFS process on loopback that checks signatures, with one bucket. */
 final class S3Server implements AutoCloseable {
+  /**
+   * On busy cores, the server can take over the default 5 s. {@link S3FaultTest} tests timeouts.
+   */
+  private static final S3Store.Timeouts TIMEOUTS =
+      new S3Store.Timeouts(Duration.ofMinutes(1), Duration.ofMinutes(2));
+
   static final AwsCredentialsProvider CREDENTIALS =
       StaticCredentialsProvider.create(AwsBasicCredentials.create("test-key", "test-secret"));
 
@@ -149,7 +155,7 @@ final class S3Server implements AutoCloseable {
     return new S3Store(
         S3Location.parseUrl("s3://" + bucketAndPrefix + "?endpoint=" + endpoint),
         credentials,
-        S3Store.Timeouts.DEFAULT);
+        TIMEOUTS);
   }
 
   @Override
