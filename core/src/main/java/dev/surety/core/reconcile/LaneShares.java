@@ -1,5 +1,6 @@
 package dev.surety.core.reconcile;
 
+import dev.surety.core.share.FairShare;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;

@@ -1,6 +1,7 @@
 package dev.surety.core.schedule;
 
 import dev.surety.core.port.PermitRequest.Purpose;
+import dev.surety.core.share.IndexedHeap;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;

@@ -1,5 +1,6 @@
 package dev.surety.core.schedule;
 
+import dev.surety.core.share.IndexedHeap;
 import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 

@@ -3,6 +3,7 @@ package dev.surety.core.schedule;
 import dev.surety.core.port.Permit;
 import dev.surety.core.port.PermitRequest;
 import dev.surety.core.port.PermitSource;
+import dev.surety.core.share.IndexedHeap;
 import dev.surety.protocol.WaitReason;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

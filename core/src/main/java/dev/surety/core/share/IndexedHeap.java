@@ -1,4 +1,4 @@
-package dev.surety.core.schedule;
+package dev.surety.core.share;
 
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -18,7 +18,7 @@ public final class IndexedHeap<T extends IndexedHeap.Element> {
     this.order = order;
   }
 
-  int size() {
+  public int size() {
     return elements.size();
   }
 
