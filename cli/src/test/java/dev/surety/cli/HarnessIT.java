@@ -63,6 +63,16 @@ class HarnessIT {
   }
 
   @Test
+  void productionDeployChecksStatesThatChangeWhole() throws IOException {
+    JsonNode report =
+        runCommand(
+            "bench", "deploy-production", "--streams=500", "--rate=50", "--state-change=whole");
+
+    assertThat(report.required("violations").asLong()).isZero();
+    assertThat(report.required("held_event_count").asLong()).isEqualTo(20);
+  }
+
+  @Test
   void latencyRunsOverTls() throws IOException {
     JsonNode report =
         runCommand("bench", "latency", "--tls", "--streams=200", "--rate=50", "--seconds=5");

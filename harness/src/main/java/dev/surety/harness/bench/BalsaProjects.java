@@ -31,6 +31,7 @@ final class BalsaProjects {
   private final Testbed testbed;
   private final double eventsPerSecond;
   private final boolean production;
+  private final boolean rewritesStates;
   private final StreamSet allStreams;
   private final StreamSet residentStreams;
 
@@ -44,6 +45,7 @@ final class BalsaProjects {
   BalsaProjects(Testbed testbed, BenchOptions options, boolean production) {
     this.production = production;
     this.testbed = testbed;
+    rewritesStates = options.stateChange == BenchOptions.StateChange.WHOLE;
     eventsPerSecond = options.getBalsaRate();
     String prefix = testbed.getStreamPrefix("project");
     int residentCount = options.getStreamCount(RESIDENT_HOST_COUNT);
@@ -64,7 +66,8 @@ final class BalsaProjects {
   /** Returns probes for every {@code stride}th stream, which older workers hold until killed. */
   Workload createHeldProbes(int stride, long holdBeforeMs) {
     Workload probes = createEvents(PROBE_EFFECT);
-    return WorkspaceWorkload.createHeld(index -> probes.createEvent(index * stride), holdBeforeMs);
+    return applyStateChange(
+        WorkspaceWorkload.createHeld(index -> probes.createEvent(index * stride), holdBeforeMs));
   }
 
   /** Gives each resident stream a host with its state. */
@@ -111,7 +114,11 @@ final class BalsaProjects {
 
   private Workload routeEvents(Workload workload) {
     return production
-        ? WorkspaceWorkload.createProduction(testbed.createSeed(), workload)
+        ? applyStateChange(WorkspaceWorkload.createProduction(testbed.createSeed(), workload))
         : workload;
+  }
+
+  private Workload applyStateChange(Workload workload) {
+    return rewritesStates ? WorkspaceWorkload.createRewrites(workload) : workload;
   }
 }

@@ -142,6 +142,11 @@ public final class BenchCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           scenario.name() + " on an existing cluster needs --pause-command and --resume-command");
     }
+    if (options.stateChange != BenchOptions.StateChange.COUNTER
+        && !scenario.name().equals(ResumeScenarios.PRODUCTION_NAME)) {
+      throw new IllegalArgumentException(
+          "--state-change: expected the scenario deploy-production, actual " + scenario.name());
+    }
     if (options.faults != null && !scenario.name().equals(GrayFailureScenario.NAME)) {
       throw new IllegalArgumentException(
           "--faults: expected the scenario gray-failure, actual " + scenario.name());

@@ -22,6 +22,13 @@ final class BenchOptions {
     ALL
   }
 
+  /** What an event of deploy-production changes in its stream's state. */
+  enum StateChange {
+    COUNTER,
+    /** Every value, so that committing differences gains nothing. */
+    WHOLE
+  }
+
   @Option(
       names = "--data",
       paramLabel = "DIR",
@@ -108,6 +115,11 @@ final class BenchOptions {
       names = "--keys",
       description = "The rows of throughput: uniform, zipf, both, batched or all.")
   Keys keys = Keys.ALL;
+
+  @Option(
+      names = "--state-change",
+      description = "What an event of deploy-production changes in its state: counter or whole.")
+  StateChange stateChange = StateChange.COUNTER;
 
   @Option(
       names = "--streams",

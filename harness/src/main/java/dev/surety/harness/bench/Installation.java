@@ -3,6 +3,9 @@ package dev.surety.harness.bench;
 import dev.surety.harness.cluster.Commands;
 import dev.surety.harness.cluster.ProcessSpec;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -14,6 +17,8 @@ import java.util.jar.JarFile;
  * run, no run leaves one behind, and a rebuild does not change a run that is under way.
  */
 final class Installation implements AutoCloseable {
+  private static final String EXAMPLES_JAR = "examples/surety-examples.jar";
+
   private final RunDirectory directory;
   private final Path source;
   private final Path home;
@@ -29,6 +34,9 @@ final class Installation implements AutoCloseable {
     Commands.run("cp", "-pRL", source.toString(), home.toString());
     Commands.run("chmod", "-R", "u+w", home.toString());
     Files.deleteIfExists(home.resolve("lib/node.aot"));
+    if (options.stateChange == BenchOptions.StateChange.WHOLE) {
+      installWorkspaceProcessor();
+    }
     for (String subcommand : options.nodeCache ? List.of("worker", "node") : List.of("worker")) {
       var spec = new ProcessSpec(subcommand).addArguments(List.of("--prepare"));
       configureProcess(spec);
@@ -51,7 +59,19 @@ final class Installation implements AutoCloseable {
 
   /** The examples of a newer build can need a newer SDK than its workers have. */
   Path getExamplesJar() {
-    return home.resolve("examples/surety-examples.jar");
+    return home.resolve(EXAMPLES_JAR);
+  }
+
+  /** That of release 0.3.0 cannot rewrite a state. */
+  private void installWorkspaceProcessor() throws IOException {
+    try (FileSystem own = FileSystems.newFileSystem(ProcessSpec.getHome().resolve(EXAMPLES_JAR));
+        FileSystem installed = FileSystems.newFileSystem(getExamplesJar());
+        DirectoryStream<Path> classFiles =
+            Files.newDirectoryStream(own.getPath("dev/surety/examples"), "WorkspaceProcessor*")) {
+      for (Path classFile : classFiles) {
+        Files.write(installed.getPath(classFile.toString()), Files.readAllBytes(classFile));
+      }
+    }
   }
 
   void configureProcess(ProcessSpec spec) {

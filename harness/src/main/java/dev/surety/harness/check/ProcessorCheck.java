@@ -24,6 +24,9 @@ final class ProcessorCheck {
   private long eventCount;
   private long contentHash;
 
+  /** The events that have rewritten the content since one stored it. */
+  private long rewriteCount;
+
   ProcessorCheck(String stream, ProcessorModel model, Findings findings) {
     this.stream = stream;
     this.model = model;
@@ -38,7 +41,9 @@ final class ProcessorCheck {
     JsonNode content = model.getEventContent(data);
     if (!content.isMissingNode()) {
       contentHash = hashContent(content);
+      rewriteCount = 0;
     }
+    rewriteCount += model.rewritesContent(data) ? 1 : 0;
     for (Expected expected : model.listObligations(event.path("id").asText(), eventCount, data)) {
       long expiresAtMs = RecordedObligation.NEVER_MS;
       if (expected.ttlMs() != ProcessorModel.NO_TTL) {
@@ -93,7 +98,8 @@ final class ProcessorCheck {
 
   boolean isExpectedState(JsonNode state) {
     return model.getEventCount(state) == eventCount
-        && contentHash == hashContent(model.getStateContent(state));
+        && contentHash
+            == hashContent(FileRewrites.undoRewrites(model.getStateContent(state), rewriteCount));
   }
 
   void reportState(JsonNode state) {

@@ -44,6 +44,10 @@ record ProcessorModel(String id, String provider, List<String> fields) {
     return stored ? content : JsonNodeFactory.instance.missingNode();
   }
 
+  boolean rewritesContent(JsonNode data) {
+    return equals(WORKSPACE) && data.path("rewrite").asBoolean();
+  }
+
   JsonNode getStateContent(JsonNode state) {
     return state.at(equals(WORKSPACE) ? "/workspace/files" : "/padding");
   }

@@ -42,6 +42,15 @@ public final class WorkspaceWorkload {
             source.createEvent(index), BLOCK_MS, "\"hold_before_ms\":" + holdBeforeMs + ",");
   }
 
+  /** Every event of {@code source}, which is for the workspace, changes each of its files. */
+  public static Workload createRewrites(Workload source) {
+    return index -> {
+      LoadEvent event = source.createEvent(index);
+      return new LoadEvent(
+          event.stream(), event.type(), "{\"rewrite\":true," + event.data().substring(1));
+    };
+  }
+
   /** Every event sets a state of 256 bytes to 8 KiB (log-uniform), or of 64 KiB for 1%. */
   public static Workload createStates(long seed, Workload source) {
     return index ->
