@@ -37,13 +37,15 @@ public final class WorkspaceProcessor implements Processor {
    * @param files replaces the workspace's files
    * @param rewrite changes every character and digit of every file
    * @param holdBeforeMs a worker that started before this epoch time blocks until it is killed
+   * @param emitCount how many copies of this event it emits, each of which does the same
    */
   record Change(
       List<RelayProcessor.Effect> effects,
       @Nullable List<FileEntry> files,
       @Nullable Boolean rewrite,
       @JsonProperty("block_ms") long blockMs,
-      @JsonProperty("hold_before_ms") @Nullable Long holdBeforeMs) {}
+      @JsonProperty("hold_before_ms") @Nullable Long holdBeforeMs,
+      @JsonProperty("emit_count") @Nullable Integer emitCount) {}
 
   record Workspace(long revision, List<FileEntry> files) {}
 
@@ -61,6 +63,11 @@ public final class WorkspaceProcessor implements Processor {
     }
     context.set(WORKSPACE, new Workspace(previous.revision() + 1, files));
     RelayProcessor.recordEffects(change.effects(), event, previous.revision() + 1, context);
+    if (change.emitCount() != null) {
+      for (int count = 0; count < change.emitCount(); count++) {
+        context.emitEvent(event.type(), change);
+      }
+    }
   }
 
   private static List<FileEntry> rewriteFiles(List<FileEntry> files) {

@@ -168,7 +168,7 @@ final class BacklogScenario {
     return peakCount;
   }
 
-  private static double roundShare(double share) {
+  static double roundShare(double share) {
     return Math.round(share * 100_000) / 100_000.0;
   }
 }

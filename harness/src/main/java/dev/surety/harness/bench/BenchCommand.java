@@ -147,6 +147,10 @@ public final class BenchCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "--state-change: expected the scenario deploy-production, actual " + scenario.name());
     }
+    if (options.neighbors != null && !scenario.name().equals(NoisyNeighborScenario.NAME)) {
+      throw new IllegalArgumentException(
+          "--neighbors: expected the scenario noisy-neighbor, actual " + scenario.name());
+    }
     if (options.faults != null && !scenario.name().equals(GrayFailureScenario.NAME)) {
       throw new IllegalArgumentException(
           "--faults: expected the scenario gray-failure, actual " + scenario.name());

@@ -141,6 +141,13 @@ final class BenchOptions {
   @Nullable List<GrayFault> faults;
 
   @Option(
+      names = "--neighbors",
+      split = ",",
+      paramLabel = "CASE",
+      description = "The cases of noisy-neighbor. Default: all of ${COMPLETION-CANDIDATES}.")
+  @Nullable List<Neighbor> neighbors;
+
+  @Option(
       names = "--url",
       split = ",",
       paramLabel = "URL",

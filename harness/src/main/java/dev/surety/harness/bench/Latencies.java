@@ -1,5 +1,6 @@
 package dev.surety.harness.bench;
 
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.surety.harness.load.LoadRun;
 import java.util.Arrays;
@@ -35,6 +36,18 @@ final class Latencies {
   /** Times each event of the run from one instant. */
   static Latencies measureFrom(long startMicros, LoadRun run, IntToLongFunction endMicros) {
     return new Latencies(IntStream.range(0, run.getSentCount()), _ -> startMicros, endMicros);
+  }
+
+  /** Adds the longest time of the events that were due in each second of the run. */
+  static void writeMaxBySecond(LoadRun run, IntToLongFunction endMicros, ArrayNode maximaMs) {
+    for (int first = 0; first < run.getSentCount(); ) {
+      long secondEndMicros = run.getScheduledMicros(0) + 1_000_000L * (maximaMs.size() + 1);
+      int end = Math.min(run.countDue(secondEndMicros - 1), run.getSentCount());
+      maximaMs.add(
+          new Latencies(IntStream.range(first, end), run::getScheduledMicros, endMicros)
+              .getPercentileMs(100));
+      first = end;
+    }
   }
 
   static double toMillis(long micros) {

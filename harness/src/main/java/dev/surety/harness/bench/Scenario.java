@@ -81,6 +81,19 @@ record Scenario(String name, Control control, Body body, List<Figure> figures) {
             new Figure("throttled_share", 0.02, 0.002),
             new Figure("quiet_stream_p99_ms", 5000, 1000)),
         create(
+            ThrottleScenario.NAME,
+            Control.NONE,
+            ThrottleScenario::run,
+            new Figure("quota_utilization", 0.90, 0.97),
+            new Figure("throttled_share", 0.02, 0.01),
+            new Figure("recovery_ms", 10_000, 2000)),
+        create(
+            NoisyNeighborScenario.NAME,
+            Control.FULL,
+            NoisyNeighborScenario::run,
+            new Figure("quiet_stream_p99_ms", 500, 100),
+            new Figure("retry_share", 0.1, 0.1)),
+        create(
             "hot-stream",
             Control.FULL,
             HotStreamScenario::run,

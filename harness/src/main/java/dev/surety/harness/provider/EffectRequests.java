@@ -31,15 +31,35 @@ final class EffectRequests {
           request, Ending.NORMAL, 400, "{\"state\":\"invalid\",\"message\":\"" + error + "\"}");
       return null;
     }
-    return admit(context, request, Call.SEND, effect) ? effect : null;
+    return !refuseForStreamFault(context, request, effect)
+            && admit(context, request, Call.SEND, effect)
+        ? effect
+        : null;
+  }
+
+  private static boolean refuseForStreamFault(
+      MockContext context, HttpServerRequest request, Effect effect) {
+    StreamFault fault = StreamFault.findFault(effect.stream());
+    if (fault == StreamFault.NO_REPLY) {
+      context.log(Call.SEND, Result.UNAVAILABLE, effect);
+    } else if (fault == StreamFault.STATUS_503) {
+      context.log(Call.SEND, Result.UNAVAILABLE, effect);
+      request.response().setStatusCode(503).end("outage");
+    } else if (fault == StreamFault.STATUS_429) {
+      context.log(Call.SEND, Result.THROTTLED, effect);
+      sendThrottledReply(request);
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  private static void sendThrottledReply(HttpServerRequest request) {
+    request.response().setStatusCode(429).putHeader("retry-after", "1").end();
   }
 
   static boolean admit(MockContext context, HttpServerRequest request, Call call, Effect effect) {
-    return context.admit(
-        request,
-        call,
-        effect,
-        () -> request.response().setStatusCode(429).putHeader("retry-after", "1").end());
+    return context.admit(request, call, effect, () -> sendThrottledReply(request));
   }
 
   private static @Nullable Effect parseEffect(String key, byte[] body) {

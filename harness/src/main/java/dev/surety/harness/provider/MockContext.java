@@ -69,7 +69,10 @@ public final class MockContext {
     return behavior;
   }
 
-  public void setBehavior(Behavior behavior) {
+  public synchronized void setBehavior(Behavior behavior) {
+    if (this.behavior.requestsPerSecond() > 0) {
+      bucket.refillTokens(this.behavior.requestsPerSecond(), WallClock.getEpochMicros());
+    }
     this.behavior = behavior;
   }
 
