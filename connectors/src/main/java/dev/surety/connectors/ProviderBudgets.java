@@ -1,6 +1,6 @@
 package dev.surety.connectors;
 
-import dev.surety.core.memory.HeapShare;
+import dev.surety.core.memory.NodeMemory;
 import dev.surety.protocol.ResourceBudget;
 
 /**
@@ -10,10 +10,13 @@ import dev.surety.protocol.ResourceBudget;
  */
 public record ProviderBudgets(
     ResourceBudget connections, ResourceBudget mediumReplies, ResourceBudget largeReplies) {
-  public static ProviderBudgets of(long heapBytes, int connectionCount) {
+  public static ProviderBudgets of(NodeMemory memory, int connectionCount) {
     return new ProviderBudgets(
-        new ResourceBudget(connectionCount),
-        HeapShare.MEDIUM_REPLIES.createBudget(heapBytes),
-        HeapShare.LARGE_REPLIES.createBudget(heapBytes));
+        new ResourceBudget(connectionCount), memory.mediumReplies, memory.largeReplies);
+  }
+
+  /** Uses pools of its own, for a heap of {@code heapBytes}. */
+  public static ProviderBudgets of(long heapBytes, int connectionCount) {
+    return of(new NodeMemory(heapBytes), connectionCount);
   }
 }

@@ -21,7 +21,9 @@ class MemoryBudgetTest {
   private static final int PAYLOAD_BYTES = 100_000;
   private static final int OBLIGATION_COUNT = 40;
 
-  private final PartitionMemory memory = new PartitionMemory(16 << 20);
+  /** Has 4 MiB for calls. */
+  private final PartitionMemory memory = new PartitionMemory((64 << 20) / 3);
+
   private final PartitionFixture fixture =
       new PartitionFixture(
           PartitionFixture.KEYS_ONLY, PartitionSettings.DEFAULT.withMemory(memory));

@@ -1,12 +1,13 @@
 package dev.surety.node;
 
 import com.sun.management.UnixOperatingSystemMXBean;
-import dev.surety.core.memory.HeapShare;
+import dev.surety.core.memory.NodeMemory;
 import java.lang.management.ManagementFactory;
 
 /** The limits of this process, and the division of its descriptors. */
 public final class ProcessLimits {
   public static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
+  public static final NodeMemory MEMORY = new NodeMemory(HEAP_BYTES);
 
   /** For jars, selectors, log segments and the connections to peers. */
   private static final int FIXED_DESCRIPTOR_COUNT = 224;
@@ -24,7 +25,7 @@ public final class ProcessLimits {
       (int) Math.min(SHARED_DESCRIPTOR_COUNT * 6L / 16, HEAP_BYTES / 3 / CONNECTION_BYTES);
 
   public static final int ANONYMOUS_CONNECTION_COUNT =
-      (int) (HeapShare.ANONYMOUS_CONNECTIONS.getBytes(HEAP_BYTES) / ANONYMOUS_CONNECTION_BYTES);
+      (int) (MEMORY.anonymousConnectionBytes / ANONYMOUS_CONNECTION_BYTES);
 
   /** Tails and workers are never evicted, so they must leave connections for requests. */
   public static final int TAIL_COUNT = Math.min(20_000, API_CONNECTION_COUNT / 2);

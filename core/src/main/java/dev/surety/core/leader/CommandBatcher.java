@@ -5,6 +5,7 @@ import dev.surety.core.port.LeaderLog;
 import dev.surety.core.port.TimeRange;
 import dev.surety.core.state.CommandResult;
 import dev.surety.core.store.BufferedStore;
+import dev.surety.protocol.BudgetReservation;
 import dev.surety.protocol.Command;
 import dev.surety.protocol.CommandBatch;
 import dev.surety.protocol.HeapSizes;
@@ -47,6 +48,7 @@ public final class CommandBatcher {
 
   private final LeaderLog log;
   private final Clock clock;
+  private final BudgetReservation reservation;
   private final ResourceBudget budget;
   private final ToLongFunction<Command> estimateWrittenBytes;
   private final Deque<Submission> queue = new ArrayDeque<>();
@@ -54,7 +56,6 @@ public final class CommandBatcher {
   private int featureVersion;
   private long queuedBytes;
   private long queuedCostBytes;
-  private long budgetedBytes;
   private double meanCommandCount;
   private boolean expedited;
   private boolean closed;
@@ -68,11 +69,13 @@ public final class CommandBatcher {
   public CommandBatcher(
       LeaderLog log,
       Clock clock,
+      BudgetReservation reservation,
       ResourceBudget budget,
       int featureVersion,
       ToLongFunction<Command> estimateWrittenBytes) {
     this.estimateWrittenBytes = estimateWrittenBytes;
     this.featureVersion = featureVersion;
+    this.reservation = reservation;
     this.budget = budget;
     this.log = log;
     this.clock = clock;
@@ -174,7 +177,6 @@ public final class CommandBatcher {
 
   public void close() {
     closed = true;
-    addBudgetedBytes(-budgetedBytes);
     inFlight.addLast(new ArrayList<>(queue));
     queue.clear();
     while (!inFlight.isEmpty()) {
@@ -200,8 +202,7 @@ public final class CommandBatcher {
   /** Changes what this term holds of the node's budget of commands. Its end releases the rest. */
   public void addBudgetedBytes(long byteCount) {
     if (byteCount != 0) {
-      budgetedBytes += byteCount;
-      budget.forceReserve(byteCount);
+      reservation.forceReserve(budget, byteCount);
     }
   }
 

@@ -4,11 +4,16 @@ import dev.surety.core.effect.ProviderSettings;
 import dev.surety.core.port.PartitionPorts;
 import dev.surety.core.port.TimeRange;
 import dev.surety.core.state.PartitionState;
+import dev.surety.protocol.BudgetReservation;
 import dev.surety.protocol.OpenObligation;
 import dev.surety.protocol.ProviderDefinition;
 import java.util.concurrent.TimeUnit;
 
-/** What the parts of one leader share during its term. */
+/**
+ * What the parts of one leader share during its term.
+ *
+ * @param reservation the memory that this term holds, which its end releases
+ */
 public record LeaderContext(
     int partition,
     long term,
@@ -16,6 +21,7 @@ public record LeaderContext(
     CommandBatcher batcher,
     ArchiveBarrier barrier,
     WakeQueue wakes,
+    BudgetReservation reservation,
     PartitionPorts ports,
     PartitionSettings settings) {
   private static final int HORIZON_RESCAN_COUNT = 3;

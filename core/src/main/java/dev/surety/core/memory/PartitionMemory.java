@@ -14,16 +14,21 @@ public final class PartitionMemory {
   public final ResourceBudget deliveries;
   public final ResourceBudget extraLanes;
   public final ResourceBudget stateLoads;
-  private final long heapBytes;
+  private final long totalBufferBytes;
   private volatile int bufferBytes = MAX_BUFFER_BYTES;
 
+  /** Uses pools of its own, for a heap of {@code heapBytes}. */
   public PartitionMemory(long heapBytes) {
-    this.heapBytes = heapBytes;
-    calls = HeapShare.PROVIDER_CALLS.createBudget(heapBytes);
-    commands = HeapShare.COMMANDS.createBudget(heapBytes);
-    deliveries = HeapShare.DELIVERIES.createBudget(heapBytes);
-    extraLanes = HeapShare.EXTRA_LANES.createBudget(heapBytes);
-    stateLoads = HeapShare.STATE_LOADS.createBudget(heapBytes);
+    this(new NodeMemory(heapBytes));
+  }
+
+  public PartitionMemory(NodeMemory node) {
+    totalBufferBytes = node.writeBufferBytes;
+    calls = node.calls;
+    commands = node.commands;
+    deliveries = node.deliveries;
+    extraLanes = node.lanes;
+    stateLoads = node.stateLoads;
   }
 
   public static PartitionMemory createUnlimited() {
@@ -31,7 +36,7 @@ public final class PartitionMemory {
   }
 
   public void setReplicaCount(int replicaCount) {
-    long shareBytes = HeapShare.WRITE_BUFFERS.getBytes(heapBytes) / replicaCount;
+    long shareBytes = totalBufferBytes / replicaCount;
     bufferBytes = Math.clamp(shareBytes, MIN_BUFFER_BYTES, MAX_BUFFER_BYTES);
   }
 

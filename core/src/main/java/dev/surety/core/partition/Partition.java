@@ -19,6 +19,7 @@ import dev.surety.core.state.CommandResult;
 import dev.surety.core.state.PartitionState;
 import dev.surety.core.state.StateObserver;
 import dev.surety.core.store.BaseStore;
+import dev.surety.protocol.BudgetReservation;
 import dev.surety.protocol.ClusterConfiguration;
 import dev.surety.protocol.Command;
 import dev.surety.protocol.CommandBatch;
@@ -150,10 +151,12 @@ public final class Partition {
     machine.setFlushListener(log::sendChanges);
     // Brings the followers to the index at which this term's first changes start.
     log.sendChanges(FlushedChanges.newBuilder().setAppliedIndex(getAppliedIndex()).build());
+    var reservation = new BudgetReservation("leader");
     var batcher =
         new CommandBatcher(
             log,
             ports.clock(),
+            reservation,
             settings.memory().commands,
             getState().getFeatureVersion(),
             command -> CommandCosts.estimateWrittenBytes(getState(), command));
@@ -166,6 +169,7 @@ public final class Partition {
             batcher,
             new ArchiveBarrier(getState(), batcher, wakes, ports.clock(), log.getArchivedLog()),
             wakes,
+            reservation,
             ports,
             settings);
     var started = new PartitionLeader(context, log, outbox);

@@ -100,6 +100,7 @@ final class PartitionLeader implements StateObserver {
     requests.close();
     context.batcher().close();
     context.barrier().close();
+    context.reservation().close();
   }
 
   @Override

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.surety.core.port.Clock;
 import dev.surety.core.port.LeaderLog;
+import dev.surety.protocol.BudgetReservation;
 import dev.surety.protocol.Command;
 import dev.surety.protocol.CommandBatch;
 import dev.surety.protocol.FeatureVersions;
@@ -18,7 +19,12 @@ class CommandBatcherTest {
   private final StalledLog log = new StalledLog();
   private final CommandBatcher batcher =
       new CommandBatcher(
-          log, new FixedClock(0, 0), new ResourceBudget(1), FeatureVersions.INITIAL, command -> 0);
+          log,
+          new FixedClock(0, 0),
+          new BudgetReservation("test"),
+          new ResourceBudget(1),
+          FeatureVersions.INITIAL,
+          command -> 0);
 
   private record FixedClock(long getWallMs, long getMonotonicNs) implements Clock {}
 

@@ -32,11 +32,11 @@ public record ApiContext(
         backend,
         capacity,
         new Authenticator(() -> backend.clock().getTimeRange().latestMs()),
-        new ResourceBudget(capacity.requestBytes()),
-        new TenantShares("request bytes in flight", capacity.requestBytes()),
-        new ResourceBudget(capacity.responseBytes()),
-        new ResourceBudget(capacity.responseBytes()),
-        new TenantShares("unsent response bytes", capacity.responseBytes()),
+        capacity.requests(),
+        new TenantShares("request bytes in flight", capacity.requests().getMaxLimit()),
+        capacity.pages(),
+        capacity.unsentOutput(),
+        new TenantShares("unsent response bytes", capacity.pages().getMaxLimit()),
         new PageReader(backend.router()));
   }
 

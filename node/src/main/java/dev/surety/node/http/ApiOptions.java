@@ -1,9 +1,9 @@
 package dev.surety.node.http;
 
-import dev.surety.core.memory.HeapShare;
 import dev.surety.node.ProcessLimits;
 import dev.surety.node.auth.TokenFile;
 import dev.surety.node.server.ApiServer;
+import dev.surety.protocol.ResourceBudget;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -22,18 +22,35 @@ public record ApiOptions(
   /**
    * What one node holds for its clients.
    *
-   * @param requestBytes bodies of requests that are not answered yet
-   * @param responseBytes large responses that their clients have not received yet
+   * @param requests bodies of requests that are not answered yet
+   * @param pages large responses that their clients have not received yet
+   * @param unsentOutput what sockets have not taken of all output, beyond its page
    * @param transferTimeout how long a client may take to send one body or to receive one page
    */
   public record Capacity(
-      long requestBytes, long responseBytes, int tailCount, Duration transferTimeout) {
+      ResourceBudget requests,
+      ResourceBudget pages,
+      ResourceBudget unsentOutput,
+      int tailCount,
+      Duration transferTimeout) {
     public static final Capacity DEFAULT =
         new Capacity(
-            HeapShare.HTTP_REQUESTS.getBytes(ProcessLimits.HEAP_BYTES),
-            HeapShare.HTTP_RESPONSES.getBytes(ProcessLimits.HEAP_BYTES),
+            ProcessLimits.MEMORY.requestBodies,
+            ProcessLimits.MEMORY.pages,
+            ProcessLimits.MEMORY.unsentOutput,
             ProcessLimits.TAIL_COUNT,
             Duration.ofSeconds(60));
+
+    /** Uses budgets outside the node's pools. */
+    public Capacity(
+        long requestBytes, long responseBytes, int tailCount, Duration transferTimeout) {
+      this(
+          new ResourceBudget(requestBytes),
+          new ResourceBudget(responseBytes),
+          new ResourceBudget(responseBytes),
+          tailCount,
+          transferTimeout);
+    }
   }
 
   public static ApiOptions of(String host, int port, TokenFile tokenFile, @Nullable Tls tls) {

@@ -1,6 +1,5 @@
 package dev.surety.node.http;
 
-import dev.surety.core.memory.HeapShare;
 import dev.surety.core.query.Responses;
 import dev.surety.node.ProcessLimits;
 import dev.surety.node.RequestRouter;
@@ -11,6 +10,7 @@ import dev.surety.protocol.PartitionRequest;
 import dev.surety.protocol.PartitionResponse;
 import dev.surety.protocol.ReadRequest;
 import dev.surety.protocol.ReadResponse;
+import dev.surety.protocol.ResourceBudget;
 import dev.surety.protocol.StateEntry;
 import dev.surety.protocol.StreamHash;
 import java.util.List;
@@ -29,15 +29,15 @@ public final class PageReader {
   /** Allows 2 full pages at once from each partition. */
   private final ReadLimiter largeReads =
       new ReadLimiter(
-          HeapShare.READS.getBytes(ProcessLimits.HEAP_BYTES),
-          2L * Responses.MAX_PAGE_BYTES,
-          Exchange.BACKGROUND);
+          ProcessLimits.MEMORY.reads, 2L * Responses.MAX_PAGE_BYTES, Exchange.BACKGROUND);
 
   private final ReadLimiter smallReads =
-      new ReadLimiter(192L * SMALL_PAGE_BYTES, 32L * SMALL_PAGE_BYTES, Exchange.BACKGROUND);
+      new ReadLimiter(
+          new ResourceBudget(192L * SMALL_PAGE_BYTES), 32L * SMALL_PAGE_BYTES, Exchange.BACKGROUND);
 
   /** Counts requests instead of bytes. */
-  private final ReadLimiter mergeWaits = new ReadLimiter(192, 32, Exchange.BACKGROUND);
+  private final ReadLimiter mergeWaits =
+      new ReadLimiter(new ResourceBudget(192), 32, Exchange.BACKGROUND);
 
   private final RequestRouter router;
 

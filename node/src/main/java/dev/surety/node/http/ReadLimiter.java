@@ -1,8 +1,10 @@
 package dev.surety.node.http;
 
+import dev.surety.protocol.BudgetReservation;
 import dev.surety.protocol.ErrorCode;
 import dev.surety.protocol.PartitionRequest;
 import dev.surety.protocol.PartitionResponse;
+import dev.surety.protocol.ResourceBudget;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -25,6 +27,7 @@ public final class ReadLimiter {
 
   private record Read(
       long byteCount,
+      BudgetReservation reservation,
       CompletableFuture<Void> permit,
       CompletableFuture<PartitionResponse> response) {}
 
@@ -43,7 +46,7 @@ public final class ReadLimiter {
     }
   }
 
-  private final long maxBytes;
+  private final ResourceBudget budget;
   private final long maxPartitionBytes;
   private final Executor executor;
   private final Map<Integer, PartitionQueue> queues = new HashMap<>();
@@ -51,14 +54,14 @@ public final class ReadLimiter {
   /** The queues that have a waiting read and are below {@code maxPartitionBytes}. */
   private final SequencedSet<PartitionQueue> readyQueues = new LinkedHashSet<>();
 
-  private long runningBytes;
+  private int runningCount;
   private int waitingCount;
 
   /**
    * @param executor starts the reads that had to wait, so that immediate failures do not recurse
    */
-  ReadLimiter(long maxBytes, long maxPartitionBytes, Executor executor) {
-    this.maxBytes = maxBytes;
+  ReadLimiter(ResourceBudget budget, long maxPartitionBytes, Executor executor) {
+    this.budget = budget;
     this.maxPartitionBytes = maxPartitionBytes;
     this.executor = executor;
   }
@@ -96,13 +99,18 @@ public final class ReadLimiter {
   private Read createWaitingRead(
       PartitionQueue queue, long byteCount, Supplier<CompletableFuture<PartitionResponse>> send) {
     waitingCount++;
-    var read = new Read(byteCount, new CompletableFuture<>(), new CompletableFuture<>());
+    var read =
+        new Read(
+            byteCount,
+            new BudgetReservation("read"),
+            new CompletableFuture<>(),
+            new CompletableFuture<>());
     read.permit
         .thenCompose(ignored -> send.get())
         .whenComplete(
             (response, failure) -> {
               if (failure != null) {
-                releaseBytes(queue, byteCount);
+                releaseBytes(queue, read);
                 read.response.completeExceptionally(failure);
                 return;
               }
@@ -110,7 +118,7 @@ public final class ReadLimiter {
                 // Each waiting read would otherwise take the router's whole timeout in its turn.
                 removeWaitingReads(queue).forEach(waiting -> waiting.response.complete(response));
               }
-              releaseBytes(queue, byteCount);
+              releaseBytes(queue, read);
               read.response.complete(response);
             });
     return read;
@@ -125,11 +133,12 @@ public final class ReadLimiter {
     return reads;
   }
 
-  private void releaseBytes(PartitionQueue queue, long byteCount) {
+  private void releaseBytes(PartitionQueue queue, Read read) {
     List<Read> admitted;
     synchronized (this) {
-      runningBytes -= byteCount;
-      queue.runningBytes -= byteCount;
+      runningCount--;
+      read.reservation.close();
+      queue.runningBytes -= read.byteCount;
       admitted = admitReads(queue);
     }
     admitted.forEach(next -> executor.execute(() -> next.permit.complete(null)));
@@ -138,11 +147,13 @@ public final class ReadLimiter {
   private List<Read> admitReads(PartitionQueue changedQueue) {
     addIfReady(changedQueue);
     List<Read> admitted = new ArrayList<>(1);
-    while (runningBytes < maxBytes && !readyQueues.isEmpty()) {
+    // Only the end of a running read admits the next, so one always runs.
+    while ((runningCount == 0 || !budget.isExhausted()) && !readyQueues.isEmpty()) {
       PartitionQueue queue = readyQueues.removeFirst();
       Read read = queue.removeNextRead();
       waitingCount--;
-      runningBytes += read.byteCount;
+      runningCount++;
+      read.reservation.forceReserve(budget, read.byteCount);
       queue.runningBytes += read.byteCount;
       addIfReady(queue);
       admitted.add(read);

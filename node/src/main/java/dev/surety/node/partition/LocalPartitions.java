@@ -66,7 +66,7 @@ public final class LocalPartitions implements LocalLeaders {
   private static final int MAX_RECEIVED_BUFFER_COUNT = 3;
 
   private final ChangeAssembler changeAssembler = new ChangeAssembler();
-  private final PartitionMemory memory = new PartitionMemory(ProcessLimits.HEAP_BYTES);
+  private final PartitionMemory memory = new PartitionMemory(ProcessLimits.MEMORY);
   private final LongAdder openCallCount = new LongAdder();
   private volatile boolean stopping;
   private volatile List<PartitionRuntime> runtimes = List.of();

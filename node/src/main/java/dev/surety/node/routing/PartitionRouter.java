@@ -1,6 +1,5 @@
 package dev.surety.node.routing;
 
-import dev.surety.core.memory.HeapShare;
 import dev.surety.core.port.Clock;
 import dev.surety.core.query.Responses;
 import dev.surety.core.stream.OffsetConflicts;
@@ -8,6 +7,7 @@ import dev.surety.node.Messages;
 import dev.surety.node.PeerServices;
 import dev.surety.node.ProcessLimits;
 import dev.surety.node.RequestRouter;
+import dev.surety.protocol.BudgetReservation;
 import dev.surety.protocol.ErrorCode;
 import dev.surety.protocol.ForwardedRequests;
 import dev.surety.protocol.ForwardedResponses;
@@ -57,7 +57,7 @@ public final class PartitionRouter implements RequestRouter {
       IntFunction<@Nullable String> findLeader,
       PeerNetwork network,
       Clock clock) {
-    this(nodeId, local, findLeader, network, clock, ProcessLimits.HEAP_BYTES);
+    this(nodeId, local, findLeader, network, clock, ProcessLimits.MEMORY.routedRequests);
   }
 
   PartitionRouter(
@@ -66,8 +66,8 @@ public final class PartitionRouter implements RequestRouter {
       IntFunction<@Nullable String> findLeader,
       PeerNetwork network,
       Clock clock,
-      long heapBytes) {
-    budget = HeapShare.ROUTED_REQUESTS.createBudget(heapBytes);
+      ResourceBudget budget) {
+    this.budget = budget;
     this.nodeId = nodeId;
     this.local = local;
     this.findLeader = findLeader;
@@ -85,7 +85,8 @@ public final class PartitionRouter implements RequestRouter {
   public CompletableFuture<PartitionResponse> routeRequest(
       int partition, PartitionRequest request) {
     var routed = new RoutedRequest(partition, request);
-    if (!budget.tryReserve(routed.size)) {
+    if (!routed.reservation.tryReserve(
+        budget, request.getSerializedSize() + REQUEST_OVERHEAD_BYTES)) {
       return CompletableFuture.completedFuture(createOverloadError());
     }
     routed.dispatchRequest();
@@ -137,8 +138,8 @@ public final class PartitionRouter implements RequestRouter {
   /** A forwarded request is never forwarded again. */
   private CompletableFuture<byte[]> serveForwardedRequests(String senderId, byte[] bytes) {
     ForwardedRequests batch = Messages.parseMessage(ForwardedRequests.parser(), bytes);
-    int byteCount = bytes.length;
-    if (!budget.tryReserve(byteCount)) {
+    var reservation = new BudgetReservation("forwarded_request");
+    if (!reservation.tryReserve(budget, bytes.length)) {
       return CompletableFuture.completedFuture(
           encodeResponses(Collections.nCopies(batch.getRequestsCount(), createOverloadError())));
     }
@@ -153,7 +154,7 @@ public final class PartitionRouter implements RequestRouter {
           response -> {
             responses[position] = response;
             if (remainingCount.decrementAndGet() == 0) {
-              budget.release(byteCount);
+              reservation.close();
               reply.complete(encodeResponses(Arrays.asList(responses)));
             }
           });
@@ -175,7 +176,7 @@ public final class PartitionRouter implements RequestRouter {
   private final class RoutedRequest implements Forwarder.Exchange {
     private final PartitionRequest request;
     private final CompletableFuture<PartitionResponse> result = new CompletableFuture<>();
-    private final int size;
+    private final BudgetReservation reservation = new BudgetReservation("request");
     private final long deadlineNs;
     private int partition;
     private boolean mayBeStored;
@@ -183,7 +184,6 @@ public final class PartitionRouter implements RequestRouter {
     RoutedRequest(int partition, PartitionRequest request) {
       this.partition = partition;
       this.request = request;
-      size = request.getSerializedSize() + REQUEST_OVERHEAD_BYTES;
       deadlineNs =
           clock.getMonotonicNs()
               + RETRY_TIMEOUT_NS
@@ -257,7 +257,7 @@ public final class PartitionRouter implements RequestRouter {
     }
 
     void finishRequest(PartitionResponse response) {
-      budget.release(size);
+      reservation.close();
       result.complete(response);
     }
   }

@@ -4,7 +4,6 @@ import dev.surety.connectors.ConfigurationFile;
 import dev.surety.connectors.HttpProviderGateway;
 import dev.surety.connectors.KillTimer;
 import dev.surety.connectors.ProviderBudgets;
-import dev.surety.core.memory.HeapShare;
 import dev.surety.core.port.Clock;
 import dev.surety.core.time.ClusterClock;
 import dev.surety.node.FailureHandler;
@@ -162,20 +161,17 @@ public final class Node implements AutoCloseable {
     var limits =
         new RaftLimits(
             Math.min(
-                HeapShare.ONE_APPEND.getBytes(ProcessLimits.HEAP_BYTES) / 2,
-                RaftLimits.DEFAULT.groupBacklogBytes()),
+                ProcessLimits.MEMORY.maxAppendBytes / 2, RaftLimits.DEFAULT.groupBacklogBytes()),
             (int)
                 Math.min(
-                    HeapShare.PEER_SEND_BUFFER.getBytes(ProcessLimits.HEAP_BYTES),
-                    RaftLimits.DEFAULT.sendBufferBytes()),
+                    ProcessLimits.MEMORY.maxPeerBufferBytes, RaftLimits.DEFAULT.sendBufferBytes()),
             ProcessLimits.PEER_HANDSHAKE_COUNT);
     return options.withSnapshots(disk.limitLog(options.snapshots())).withLimits(limits);
   }
 
   private EventLoops createLoops(
       Vertx vertx, NodeOptions options, Clock clock, FailureHandler failures) {
-    var budgets =
-        ProviderBudgets.of(ProcessLimits.HEAP_BYTES, ProcessLimits.PROVIDER_CONNECTION_COUNT);
+    var budgets = ProviderBudgets.of(ProcessLimits.MEMORY, ProcessLimits.PROVIDER_CONNECTION_COUNT);
     ConfigurationFile file = options.cluster().configurationFile();
     return EventLoops.create(
         vertx,

@@ -1,6 +1,5 @@
 package dev.surety.node.worker;
 
-import dev.surety.core.memory.HeapShare;
 import dev.surety.core.port.WorkerLink;
 import dev.surety.node.BarrierTimeoutException;
 import dev.surety.node.ProcessLimits;
@@ -58,7 +57,7 @@ final class WorkerConnection implements WorkerLink {
   private static final int MAX_UNFLUSHED_MESSAGE_COUNT = 64;
 
   private static final long MAX_ITEM_COUNT =
-      HeapShare.ONE_WORKER_MESSAGE.getBytes(ProcessLimits.HEAP_BYTES) / HeapSizes.ITEM_BYTES;
+      ProcessLimits.MEMORY.maxWorkerMessageBytes / HeapSizes.ITEM_BYTES;
 
   /** Smaller messages are bounded by the credit of a worker, and skip the shared counter. */
   private static final int MIN_BUDGETED_BYTES = 4 << 10;

@@ -6,6 +6,7 @@ import dev.surety.protocol.PartitionRequest;
 import dev.surety.protocol.PartitionResponse;
 import dev.surety.protocol.ReadRequest;
 import dev.surety.protocol.ReadResponse;
+import dev.surety.protocol.ResourceBudget;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -15,7 +16,8 @@ import org.junit.jupiter.api.Test;
 class ReadLimiterTest {
   private static final int READ_BYTES = 10;
 
-  private final ReadLimiter limiter = new ReadLimiter(2 * READ_BYTES, READ_BYTES, Runnable::run);
+  private final ReadLimiter limiter =
+      new ReadLimiter(new ResourceBudget(2 * READ_BYTES), READ_BYTES, Runnable::run);
   private final List<String> startedReads = new ArrayList<>();
   private final List<CompletableFuture<PartitionResponse>> calls = new ArrayList<>();
 

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import dev.surety.core.memory.HeapShare;
 import dev.surety.node.ProcessLimits;
 import dev.surety.node.http.event.JsonInput;
 import dev.surety.node.server.ApiServer;
@@ -47,7 +46,7 @@ class RequestLimitsTest extends NodeTestBase {
     List<String> headers = new ArrayList<>(Collections.nCopies(20_000, "a:b"));
     headers.add("content-length: 1"); // The body never arrives, so the headers stay in memory.
     String[] lines = headers.toArray(String[]::new);
-    long maxCount = HeapShare.ANONYMOUS_CONNECTIONS.getBytes(ProcessLimits.HEAP_BYTES) / 8_000_000;
+    long maxCount = ProcessLimits.HEAP_BYTES / 4 / 8_000_000;
     String response = "";
     while (!response.contains(" 429 ") && sockets.size() <= maxCount) {
       Socket socket = openSocket(api.withToken("none"), "POST /v1/tokens", lines);

@@ -14,6 +14,7 @@ import dev.surety.protocol.Event;
 import dev.surety.protocol.OperatorRequest;
 import dev.surety.protocol.PartitionRequest;
 import dev.surety.protocol.PartitionResponse;
+import dev.surety.protocol.ResourceBudget;
 import dev.surety.raft.PeerNetwork;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -193,7 +194,8 @@ class PartitionRouterTest {
     FakeNode(String id) {
       this.id = id;
       nodes.put(id, this);
-      router = new PartitionRouter(id, this, _ -> leaderId, this, this, /* heapBytes= */ 2L << 30);
+      router =
+          new PartitionRouter(id, this, _ -> leaderId, this, this, new ResourceBudget(192 << 20));
     }
 
     void answerAll() {

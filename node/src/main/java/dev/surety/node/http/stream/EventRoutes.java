@@ -1,6 +1,5 @@
 package dev.surety.node.http.stream;
 
-import dev.surety.core.memory.HeapShare;
 import dev.surety.core.stream.OffsetConflicts;
 import dev.surety.node.ProcessLimits;
 import dev.surety.node.http.ApiContext;
@@ -37,9 +36,7 @@ public final class EventRoutes {
   static final long MAX_OFFSET = 1L << 62;
   static final int MAX_BODY_BYTES =
       Math.clamp(
-          HeapShare.ONE_APPEND.getBytes(ProcessLimits.HEAP_BYTES),
-          2 * Limits.MAX_DATA_BYTES,
-          Limits.MAX_BATCH_BYTES);
+          ProcessLimits.MEMORY.maxAppendBytes, 2 * Limits.MAX_DATA_BYTES, Limits.MAX_BATCH_BYTES);
 
   private final ApiContext api;
   private final Semaphore tailPermits;

@@ -1,8 +1,7 @@
 package dev.surety.node.http.transport;
 
-import dev.surety.core.memory.HeapShare;
 import dev.surety.node.ProcessLimits;
-import dev.surety.protocol.ResourceBudget;
+import dev.surety.protocol.BudgetReservation;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
@@ -31,9 +30,7 @@ final class RequestDecoder extends HttpRequestDecoder {
   /** The objects of one header, apart from its text. */
   private static final int HEADER_OVERHEAD_BYTES = 160;
 
-  private static final ResourceBudget HEADER_BUDGET =
-      HeapShare.HTTP_HEADERS.createBudget(ProcessLimits.HEAP_BYTES);
-
+  private final BudgetReservation reservation = new BudgetReservation("connection");
   private final BooleanSupplier canDecode;
   private int headerCount;
   private @Nullable ChannelHandlerContext pausedContext;
@@ -60,7 +57,7 @@ final class RequestDecoder extends HttpRequestDecoder {
   /** Is called once nothing refers to the last request's headers. */
   void releaseHeaders() {
     if (headerCount > UNBUDGETED_HEADER_COUNT) {
-      HEADER_BUDGET.release((long) HEADER_OVERHEAD_BYTES * (headerCount - UNBUDGETED_HEADER_COUNT));
+      reservation.releaseAll(ProcessLimits.MEMORY.headers);
     }
     headerCount = 0;
   }
@@ -68,7 +65,7 @@ final class RequestDecoder extends HttpRequestDecoder {
   @Override
   protected AsciiString splitHeaderName(byte[] line, int start, int length) {
     if (headerCount >= UNBUDGETED_HEADER_COUNT
-        && !HEADER_BUDGET.tryReserve(HEADER_OVERHEAD_BYTES)) {
+        && !reservation.tryReserve(ProcessLimits.MEMORY.headers, HEADER_OVERHEAD_BYTES)) {
       throw new TooManyHeadersException(UNBUDGETED_HEADER_COUNT);
     }
     headerCount++;
@@ -77,7 +74,7 @@ final class RequestDecoder extends HttpRequestDecoder {
 
   @Override
   protected void handlerRemoved0(ChannelHandlerContext context) throws Exception {
-    releaseHeaders();
+    reservation.close();
     super.handlerRemoved0(context);
   }
 
