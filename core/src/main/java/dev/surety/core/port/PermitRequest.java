@@ -7,6 +7,7 @@ package dev.surety.core.port;
  * @param expiresAtMs the deadline of the lane's head, or Long.MAX_VALUE
  * @param waitingMs how long ago the lane's head was recorded
  * @param streamOpenCount the stream's open obligations at all providers
+ * @param attemptCount the attempts that the lane's head has had
  */
 public record PermitRequest(
     String provider,
@@ -16,7 +17,8 @@ public record PermitRequest(
     Purpose purpose,
     long expiresAtMs,
     long waitingMs,
-    long streamOpenCount) {
+    long streamOpenCount,
+    int attemptCount) {
   /** What the call is for. */
   public enum Purpose {
     /** A prepare or send with no open attempt. */

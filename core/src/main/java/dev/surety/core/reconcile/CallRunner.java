@@ -116,7 +116,8 @@ final class CallRunner {
             ? obligation.getExpiresAtMs()
             : Long.MAX_VALUE,
         Math.max(0, context.getWallMs() - obligation.getRecordedAtMs()),
-        state.getHead(keys).getOpenObligationCount());
+        state.getHead(keys).getOpenObligationCount(),
+        obligation.getHistory().getAttemptCount());
   }
 
   /**

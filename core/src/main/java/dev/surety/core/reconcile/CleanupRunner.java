@@ -141,7 +141,8 @@ public final class CleanupRunner {
             PermitRequest.Purpose.POLL,
             Long.MAX_VALUE,
             0,
-            context.state().getHead(keys).getOpenObligationCount() + 1);
+            context.state().getHead(keys).getOpenObligationCount() + 1,
+            /* attemptCount= */ 0);
     Permit available = context.ports().permits().tryAcquire(request);
     if (available != null) {
       handleGrant(id, cleanup, failureCount, available);

@@ -54,7 +54,7 @@ class CallTrackerTest {
       String stream = account + '-' + index;
       var request =
           new PermitRequest(
-              "p", account, stream, stream, PermitRequest.Purpose.SEND, Long.MAX_VALUE, 0, 1);
+              "p", account, stream, stream, PermitRequest.Purpose.SEND, Long.MAX_VALUE, 0, 1, 0);
       tracker.recordStart(request, nowNs);
       tracker.recordEnd(request, Evidence.newBuilder().setKind(kind).build(), nowNs, nowNs);
     }

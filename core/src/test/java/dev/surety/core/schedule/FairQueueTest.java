@@ -69,7 +69,7 @@ class FairQueueTest {
 
   /** Adds a lane of a stream with a backlog. Both clocks read {@code nowMs}. */
   private Waiter addWaiter(String stream, Purpose purpose, long expiresAtMs, long nowMs) {
-    var request = new PermitRequest("p", "", stream, "t", purpose, expiresAtMs, 60_000, 100);
+    var request = new PermitRequest("p", "", stream, "t", purpose, expiresAtMs, 60_000, 100, 0);
     var waiter = new Waiter(scheduler, request, permit -> {}, nowMs * 1_000_000, nowMs);
     queue.add(waiter, nowMs * 1_000_000);
     return waiter;

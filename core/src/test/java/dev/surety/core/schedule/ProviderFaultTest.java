@@ -83,7 +83,7 @@ class ProviderFaultTest extends SchedulingFixture {
     lanes.provider = request -> SERVER_ERROR;
     lanes.addBacklog(10, 1);
     time.runFor(1);
-    var request = new PermitRequest("p", "", "s", "t", Purpose.SEND, Long.MAX_VALUE, 0, 1);
+    var request = new PermitRequest("p", "", "s", "t", Purpose.SEND, Long.MAX_VALUE, 0, 1, 0);
     List<BreakerState> states = new ArrayList<>();
     cluster
         .getNode(0)
@@ -143,7 +143,7 @@ class ProviderFaultTest extends SchedulingFixture {
   @Test
   void pauseRevokesAPermitWhoseRequestIsNotWritten() {
     startCluster(1, createProvider());
-    var request = new PermitRequest("p", "", "s", "t", Purpose.SEND, Long.MAX_VALUE, 0, 1);
+    var request = new PermitRequest("p", "", "s", "t", Purpose.SEND, Long.MAX_VALUE, 0, 1, 0);
     var permit = cluster.getNode(0).getPermits().tryAcquire(request);
 
     cluster.setProvider(createProvider().setPaused(true).build());

@@ -34,6 +34,7 @@ final class SimulatedLanes {
     PermitSource.Ticket ticket;
     private final SimulatedProcess process;
     private Purpose purpose = Purpose.SEND;
+    private int attemptCount;
     private double backoffSeconds = 0.1;
 
     Lane(int nodeIndex, String stream) {
@@ -52,7 +53,15 @@ final class SimulatedLanes {
       long waitingMs = (long) ((time.getSeconds() - recordedSeconds) * 1000);
       var request =
           new PermitRequest(
-              "p", account, stream, target, purpose, Long.MAX_VALUE, waitingMs, streamOpenCount);
+              "p",
+              account,
+              stream,
+              target,
+              purpose,
+              Long.MAX_VALUE,
+              waitingMs,
+              streamOpenCount,
+              attemptCount);
       Permit permit = process.getPermits().tryAcquire(request);
       if (permit == null) {
         queuedCount++;
@@ -73,6 +82,7 @@ final class SimulatedLanes {
 
     private void startCall(PermitRequest request, Permit permit) {
       permit.recordCommit();
+      attemptCount++;
       if (!permit.tryStart()) {
         permit.complete(Evidence.newBuilder().setKind(EvidenceKind.EVIDENCE_KIND_NOT_SENT).build());
         process.schedule(0.025, this::acquirePermit);
@@ -100,6 +110,7 @@ final class SimulatedLanes {
         acquirePermit();
       } else if (--remainingCount > 0) {
         purpose = Purpose.SEND;
+        attemptCount = 0;
         acquirePermit();
       } else {
         finishedSeconds = start;

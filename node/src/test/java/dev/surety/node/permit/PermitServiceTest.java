@@ -180,6 +180,6 @@ class PermitServiceTest {
 
   private static PermitRequest createRequest(int index) {
     return new PermitRequest(
-        "p", "", "s" + index, "t", PermitRequest.Purpose.SEND, Long.MAX_VALUE, 0, 1);
+        "p", "", "s" + index, "t", PermitRequest.Purpose.SEND, Long.MAX_VALUE, 0, 1, 0);
   }
 }
