@@ -50,6 +50,8 @@ public enum Rule {
   ABORT_AS_PROOF(2),
   /** An obligation records that its attempts refuse unknown payload fields. */
   CHECKED_PAYLOADS(3),
+  /** Lane heads and deadlines are indexed. */
+  OBLIGATION_INDEXES(3),
   /** A provider stores success and lookup_retention. */
   REPLY_DECLARATIONS(3),
   /** An unconfirmed send that a lookup does not find is repeated within its key window. */

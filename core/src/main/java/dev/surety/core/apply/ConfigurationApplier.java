@@ -1,6 +1,7 @@
 package dev.surety.core.apply;
 
 import dev.surety.core.obligation.BarrierApplier;
+import dev.surety.core.obligation.ObligationIndexes;
 import dev.surety.core.obligation.WithheldIndex;
 import dev.surety.core.processor.UpgradeBuilds;
 import dev.surety.core.replay.Builds;
@@ -67,8 +68,14 @@ public final class ConfigurationApplier {
         }
       }
     }
-    if (RestorePolicy.getLossyCount(configuration) > RestorePolicy.getLossyCount(old)) {
+    boolean losesHistory =
+        RestorePolicy.getLossyCount(configuration) > RestorePolicy.getLossyCount(old);
+    if (losesHistory) {
       WithheldIndex.voidDenials(state);
+    }
+    if (Rule.OBLIGATION_INDEXES.holdsAt(configuration.getFeatureVersion())
+        && (losesHistory || !state.hasCommitted(Rule.OBLIGATION_INDEXES))) {
+      ObligationIndexes.requestReindex(state, header);
     }
     if (!Rule.RECOVERED_VERSIONS.holdsAt(old.getFeatureVersion())
         && Rule.RECOVERED_VERSIONS.holdsAt(configuration.getFeatureVersion())) {

@@ -5,6 +5,7 @@ import dev.surety.core.memory.PartitionMemory;
 import dev.surety.core.obligation.BarrierApplier;
 import dev.surety.core.obligation.CleanupApplier;
 import dev.surety.core.obligation.EffectApplier;
+import dev.surety.core.obligation.ObligationIndexes;
 import dev.surety.core.port.TimeRange;
 import dev.surety.core.processor.CheckpointApplier;
 import dev.surety.core.processor.FailureApplier;
@@ -187,6 +188,8 @@ public final class StateMachine {
           case RECORD_EVIDENCE -> EffectApplier.applyEvidence(stream, command.getRecordEvidence());
           case REVIEW_OBLIGATION ->
               EffectApplier.applyReview(stream, command.getReviewObligation());
+          case INDEX_OBLIGATIONS ->
+              ObligationIndexes.applyPage(state, command.getIndexObligations(), observer, nowMs);
           case FINISH_CLEANUP ->
               CleanupApplier.applyFinishCleanup(stream, command.getFinishCleanup());
           case RECORD_PROGRESS -> EffectApplier.applyProgress(stream, command.getRecordProgress());

@@ -8,7 +8,6 @@ import dev.surety.core.state.CommandResult;
 import dev.surety.core.state.PartitionState;
 import dev.surety.core.state.ProviderVersions;
 import dev.surety.core.state.StreamWriter;
-import dev.surety.core.state.Table;
 import dev.surety.protocol.AdvanceEpoch;
 import dev.surety.protocol.ArchiveState;
 import dev.surety.protocol.ClusterConfiguration;
@@ -62,9 +61,8 @@ public final class BarrierApplier {
       Reservations.Use use =
           describeUse(state, obligation, command.getCredentialFingerprint(), stream.now);
       if (!Reservations.isReserved(obligation, use)) {
-        stream.store.put(
-            stream.keys.createKey(Table.OPEN_OBLIGATIONS, offset),
-            Reservations.reserve(obligation, use, state.getEntryIndex()));
+        ObligationWriter.storeObligation(
+            stream, offset, Reservations.reserve(obligation, use, state.getEntryIndex()));
       }
       if (!obligation.hasNextOffset()) {
         break;

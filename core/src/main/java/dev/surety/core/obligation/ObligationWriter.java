@@ -140,6 +140,7 @@ public final class ObligationWriter {
   public static void settleObligation(
       StreamWriter stream, long offset, OpenObligation obligation, Outcome outcome) {
     CleanupApplier.scheduleCleanup(stream, offset, obligation, outcome);
+    ObligationIndexes.replaceEntries(stream, offset, null);
     stream.store.delete(stream.keys.createKey(Table.OPEN_OBLIGATIONS, offset));
     unlinkObligation(stream, obligation, outcome);
     stream.addOpenObligationCount(-1);
@@ -241,13 +242,12 @@ public final class ObligationWriter {
           laneKey, LaneEnds.newBuilder().setHeadOffset(offset).setTailOffset(offset).build());
     } else {
       OpenObligation tail = stream.state.getOpenObligation(stream.keys, ends.getTailOffset());
-      stream.store.put(
-          stream.keys.createKey(Table.OPEN_OBLIGATIONS, ends.getTailOffset()),
-          tail.toBuilder().setNextOffset(offset).build());
+      storeObligation(stream, ends.getTailOffset(), tail.toBuilder().setNextOffset(offset).build());
       stream.store.put(laneKey, ends.toBuilder().setTailOffset(offset).build());
       open.setPreviousOffset(ends.getTailOffset());
     }
     OpenObligation obligation = open.build();
+    ObligationIndexes.insertEntries(stream, offset, obligation);
     stream.store.insert(stream.keys.createKey(Table.OPEN_OBLIGATIONS, offset), obligation);
     stream.observer.onObligationChanged(stream.keys.getStream(), offset, obligation);
   }
@@ -297,7 +297,8 @@ public final class ObligationWriter {
     stream.store.put(laneKey, ends.build());
   }
 
-  private static void storeObligation(StreamWriter stream, long offset, OpenObligation obligation) {
+  static void storeObligation(StreamWriter stream, long offset, OpenObligation obligation) {
+    ObligationIndexes.replaceEntries(stream, offset, obligation);
     stream.store.put(stream.keys.createKey(Table.OPEN_OBLIGATIONS, offset), obligation);
     stream.observer.onObligationChanged(stream.keys.getStream(), offset, obligation);
   }

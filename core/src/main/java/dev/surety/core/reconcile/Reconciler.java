@@ -53,6 +53,7 @@ public final class Reconciler {
   private final StepPlanner planner;
   private final SendReserver reserver;
   private final DeadlineQueue deadlines;
+  private final ReindexRunner reindexer;
   private final OldestObligations oldest = new OldestObligations();
   private final IndexScanner<OpenObligation> scanner;
 
@@ -67,6 +68,7 @@ public final class Reconciler {
     planner = new StepPlanner(context, lapseClock);
     reserver = new SendReserver(context, lanes, this::spendPermit);
     deadlines = new DeadlineQueue(context);
+    reindexer = new ReindexRunner(context);
     scanner =
         new IndexScanner<>(
             context,
@@ -140,6 +142,7 @@ public final class Reconciler {
 
   /** Looks at marked lanes. Returns whether it stopped only to give other work a turn. */
   public boolean reconcileLanes() {
+    reindexer.proposeNextPage();
     if (!context.barrier().allowsCalls()) {
       return false;
     }

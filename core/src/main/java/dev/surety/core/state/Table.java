@@ -60,12 +60,16 @@ public enum Table {
   CLEANUPS('c'),
   /** Due time, then the key in TIMERS. */
   DUE_TIMERS('d'),
+  /** The deadline of an open obligation that is not withdrawn, then its key in OPEN_OBLIGATIONS. */
+  DEADLINES('e'),
   /** The streams and processors whose checkpoint has a failure. */
   FAILURES('f'),
   /** Provider, account and recovery count to the Int64Value with its last secrets' fingerprint. */
   CREDENTIALS('h'),
   /** The streams and offsets of the withheld obligations that await a finding or a resubmit. */
   WITHHELD('i'),
+  /** The LaneHead of each lane. */
+  LANE_HEADS('l'),
   /** Stream and offset to OpenObligation. */
   OPEN_OBLIGATIONS('o'),
   /** Stream, processor and key to StateEntry, for state that does not fit in the checkpoint. */

@@ -23,6 +23,8 @@ final class FinalChecker {
       List.of(
           Table.OPEN_OBLIGATIONS,
           Table.LANES,
+          Table.LANE_HEADS,
+          Table.DEADLINES,
           Table.SUPERSEDE_KEYS,
           Table.BEHIND_STREAMS,
           Table.FAILURES,

@@ -160,6 +160,7 @@ final class PromiseChecker {
         records.add(record);
       }
     }
+    IndexChecker.checkIndexes(machine.getState());
   }
 
   /** Returns the streams that {@code batch} has changed. */
