@@ -5,6 +5,7 @@ import dev.surety.archive.proto.ArchiveObject.ContentCase;
 import dev.surety.archive.proto.Base;
 import dev.surety.archive.proto.Batch;
 import dev.surety.archive.proto.Cut;
+import dev.surety.archive.proto.Disabled;
 import dev.surety.archive.proto.History;
 import dev.surety.archive.proto.Run;
 import dev.surety.archive.store.ObjectStore;
@@ -33,7 +34,10 @@ import org.jspecify.annotations.Nullable;
  * index of a base from {@link #uploadBase} that they continue.
  */
 public final class Archive implements AutoCloseable {
-  private static final int PARALLELISM = 8;
+  public static final int PARALLELISM = 8;
+
+  /** A read of the log holds three objects for each request, as bytes and parsed. */
+  public static final long MAX_BYTES_PER_REQUEST = 6L * ArchiveWriter.MAX_OBJECT_BYTES;
 
   /**
    * What {@link #verifyRestore} has read.
@@ -50,7 +54,11 @@ public final class Archive implements AutoCloseable {
   private final Map<RunId, Map<Integer, Cut>> terminatedRunCuts = new ConcurrentHashMap<>();
 
   public Archive(ObjectStore store, InstantSource clock) {
-    this(new ArchiveContext(store, clock, () -> UUID.randomUUID().toString(), PARALLELISM));
+    this(store, clock, PARALLELISM);
+  }
+
+  private Archive(ObjectStore store, InstantSource clock, int parallelism) {
+    this(new ArchiveContext(store, clock, () -> UUID.randomUUID().toString(), parallelism));
   }
 
   Archive(ArchiveContext context) {
@@ -60,7 +68,15 @@ public final class Archive implements AutoCloseable {
 
   /** Makes no request. {@link ObjectStores#openStore} describes {@code url}. */
   public static Archive openArchive(String url) {
-    return new Archive(ObjectStores.openStore(url), InstantSource.system());
+    return openArchive(url, PARALLELISM);
+  }
+
+  /**
+   * @param parallelism the most concurrent requests of one operation. It can hold {@link
+   *     #MAX_BYTES_PER_REQUEST} for each
+   */
+  public static Archive openArchive(String url, int parallelism) {
+    return new Archive(ObjectStores.openStore(url), InstantSource.system(), parallelism);
   }
 
   /** Refuses a store that accepts two conditional PUTs of one key, or hides a new object. */
@@ -86,6 +102,17 @@ public final class Archive implements AutoCloseable {
 
   public History readHistory(long number) throws IOException {
     return StoredHistory.readHistory(context, number).history();
+  }
+
+  /** Records that the cluster has continued without {@code history}. It fences nothing. */
+  public void markDisabled(History history) throws IOException {
+    context.createObject(
+        Keys.getDisabledKey(history.getNumber()),
+        context.createObjectBuilder().setDisabled(Disabled.getDefaultInstance()).build());
+  }
+
+  public boolean isDisabled(long historyNumber) throws IOException {
+    return context.findObject(Keys.getDisabledKey(historyNumber)) != null;
   }
 
   /** Adds a run to the list of {@code history}, or fails with the reason {@code FENCED}. */
@@ -246,11 +273,8 @@ public final class Archive implements AutoCloseable {
   private Verification verifyPlan(History plan) throws IOException {
     RestoreReader reader = openReader(plan);
     Map<Integer, Base> bases = new TreeMap<>();
-    long baseBytes = 0;
-    for (int group : plan.getGroupsList()) {
-      bases.put(group, reader.getBase(group));
-      baseBytes += new BaseSnapshots(context).verifyBase(reader.getBase(group));
-    }
+    plan.getGroupsList().forEach(group -> bases.put(group, reader.getBase(group)));
+    long baseBytes = new BaseSnapshots(context).verifyBases(bases.values());
     listRuns(readHistory(plan.getParentNumber()));
     var sizes = new LongSummaryStatistics();
     reader.readEntries(plan.getGroupsList(), (_, entry) -> sizes.accept(entry.getData().size()));

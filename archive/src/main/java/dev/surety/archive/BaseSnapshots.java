@@ -16,6 +16,7 @@ import java.nio.file.StandardOpenOption;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -177,9 +178,10 @@ record BaseSnapshots(ArchiveContext context) {
     return target;
   }
 
-  /** Reads and checks every chunk of {@code base}, and returns their total size. */
-  long verifyBase(Base base) throws IOException {
-    return context.mapConcurrently(listChunks(base), chunk -> readChunk(chunk).length).stream()
+  /** Reads and checks every chunk of {@code bases}, and returns their total size. */
+  long verifyBases(Collection<Base> bases) throws IOException {
+    List<Chunk> chunks = bases.stream().flatMap(base -> listChunks(base).stream()).toList();
+    return context.mapConcurrently(chunks, chunk -> readChunk(chunk).length).stream()
         .mapToLong(size -> size)
         .sum();
   }

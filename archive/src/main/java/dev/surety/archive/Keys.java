@@ -27,6 +27,10 @@ final class Keys {
     return formatNumber(history) + "/stop/" + formatNumber(run);
   }
 
+  static String getDisabledKey(long history) {
+    return formatNumber(history) + "/disabled";
+  }
+
   static String getBasesPrefix(long history, int group) {
     return formatNumber(history) + "/bases/" + group + "/";
   }

@@ -8,17 +8,23 @@ import java.util.SequencedMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 
-/** Reads log objects ahead of one consumer. It holds at most three times {@code windowSize}. */
+/** Reads log objects ahead of one consumer. It holds at most {@code capacity}. */
 final class LogPrefetcher implements AutoCloseable {
-  private final int windowSize;
+  private final int capacity;
   private final SequencedMap<String, FutureTask<LogObject>> reads = new LinkedHashMap<>();
 
-  LogPrefetcher(int windowSize) {
-    this.windowSize = windowSize;
+  LogPrefetcher(int capacity) {
+    this.capacity = capacity;
   }
 
-  /** Returns the object at {@code sequence}, and requests the next up to {@code lastSequence}. */
-  LogObject readObject(RunLog log, long sequence, long lastSequence) throws IOException {
+  /**
+   * Returns the object at {@code sequence}, and requests the next up to {@code lastSequence}.
+   *
+   * @param runCount how many runs are being read, which share the capacity
+   */
+  LogObject readObject(RunLog log, long sequence, long lastSequence, int runCount)
+      throws IOException {
+    int windowSize = capacity / Math.max(3, runCount);
     FutureTask<LogObject> read = reads.remove(log.getKey(sequence));
     for (long next = sequence + 1; next <= lastSequence && next < sequence + windowSize; next++) {
       startRead(log, next);
@@ -44,7 +50,7 @@ final class LogPrefetcher implements AutoCloseable {
       Thread.startVirtualThread(read);
     }
     reads.putLast(key, read);
-    if (reads.size() > 3 * windowSize) {
+    if (reads.size() > capacity) {
       reads.pollFirstEntry().getValue().cancel(true);
     }
   }

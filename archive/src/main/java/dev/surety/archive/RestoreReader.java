@@ -144,13 +144,16 @@ public final class RestoreReader {
         Comparator.<GroupCursor>comparingLong(cursor -> cursor.getSegment().historyNumber())
             .thenComparingLong(GroupCursor::getTimeMs)
             .thenComparingLong(GroupCursor::getSequence);
-    try (var prefetcher = new LogPrefetcher(context.parallelism())) {
+    try (var prefetcher = new LogPrefetcher(3 * context.parallelism())) {
       while (!cursors.isEmpty()) {
         GroupCursor first = cursors.stream().min(order).orElseThrow();
         Segment segment = first.getSegment();
         long sequence = first.getSequence();
+        long runCount =
+            cursors.stream().map(cursor -> cursor.getSegment().log()).distinct().count();
         LogObject object =
-            prefetcher.readObject(segment.log(), sequence, segment.span().getLastSequence());
+            prefetcher.readObject(
+                segment.log(), sequence, segment.span().getLastSequence(), (int) runCount);
         for (GroupCursor cursor : cursors) {
           if (cursor.getSegment().log() == segment.log() && cursor.getSequence() == sequence) {
             cursor.consumeObject(object, consumer);

@@ -59,10 +59,8 @@ record RetentionCleaner(ArchiveContext context, StoredHistory stored) {
             group, Cut.newBuilder().setIndex(base.getIndex()).setTimeMs(timeMs).build());
       }
     }
-    for (Base base : newOldestBases) {
-      // What is deleted may be the only other way to restore the group.
-      new BaseSnapshots(context).verifyBase(base);
-    }
+    // What is deleted may be the only other way to restore their groups.
+    new BaseSnapshots(context).verifyBases(newOldestBases);
     for (RunLog log : logs) {
       long sequence = log.findFirstSequence(header -> isNeeded(header, next));
       if (sequence > 1) {

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -95,7 +96,8 @@ final class ArchiveChecker {
     for (int group : history.getGroupsList()) {
       for (String key :
           stored.listBaseKeys(group, state.getOldestBaseIndex(group), Long.MAX_VALUE)) {
-        new BaseSnapshots(context).verifyBase(context.readObject(key, ContentCase.BASE).getBase());
+        new BaseSnapshots(context)
+            .verifyBases(List.of(context.readObject(key, ContentCase.BASE).getBase()));
       }
     }
   }
@@ -134,7 +136,7 @@ final class ArchiveChecker {
     RestoreReader reader = archive.openReader(history);
     Map<Integer, StringBuilder> states = new HashMap<>();
     for (int group : history.getGroupsList()) {
-      new BaseSnapshots(context).verifyBase(reader.getBase(group));
+      new BaseSnapshots(context).verifyBases(List.of(reader.getBase(group)));
       states.put(group, new StringBuilder());
       for (Chunk chunk : BaseSnapshots.listChunks(reader.getBase(group))) {
         states.get(group).append(new String(store.getObject(chunk.getKey()), UTF_8));

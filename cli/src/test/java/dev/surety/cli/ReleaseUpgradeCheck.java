@@ -92,6 +92,13 @@ class ReleaseUpgradeCheck {
     cluster.getWorkers().forEach(ManagedProcess::start);
     cluster.waitUntilReady();
     waitForLatestFeatureVersion();
+    if (release.equals("f51b94a")) {
+      // That release has no witness, so its directories could be images.
+      for (JsonNode provider : cluster.getClient().getJson("/v1/providers").required("providers")) {
+        String path = "/v1/providers/" + provider.required("name").asText() + "/resume";
+        cluster.getClient().sendJson("POST", path, new byte[0]);
+      }
+    }
 
     assertNoViolation();
   }

@@ -321,12 +321,47 @@ class ArchiveRestoreTest {
     try (Archive archive = Archive.openArchive(url)) {
       addForeignEntry(archive, CommandBatch.newBuilder().setTimeMs(1));
     }
-    // While the archive is unreachable, the log grows past the foreign entry.
+    // While the archive is unreachable, the log grows past the foreign entry, and is retained.
+    cluster.logBytesPerSnapshot = 32 << 20;
     cluster.runScript("rm -r witnesses && mv ../archive ../hidden");
     startNodes(new String[] {"a"});
     cluster.appendEvents("a", 60);
     cluster.runScript("mv ../hidden ../archive");
     takeFailure(cluster, "--restore-from " + url);
+  }
+
+  /** The store is unreachable at the disable, and gets the mark after a restart. */
+  @Test
+  void refusesAnExactRestoreFromAnArchiveThatWasDisabled() throws Exception {
+    startArchived("a");
+    cluster.runScript("mv ../archive ../hidden");
+    assertThat(callAdmin(AdminClient::disableArchive).path("unmarked_archives")).hasSize(1);
+    cluster.stopAll();
+    cluster.runScript("mv ../hidden ../archive");
+    startNodes(new String[] {"a"});
+    cluster.waitUntil("the archive is marked", () -> getMetadata().getUnmarkedArchivesCount() == 0);
+    cluster.stopAll();
+    restoreCluster("a");
+
+    assertThatThrownBy(() -> callAdmin(AdminClient::confirmArchiveComplete))
+        .hasMessageContaining("the archive was disabled");
+  }
+
+  @Test
+  void exitsOnAnImageFromBeforeADisableUntilItIsStartedAsARestore() throws Exception {
+    startArchived("a");
+    cluster.stopAll();
+    // A copy of a directory is recognized as one, so the archive is made newer than the disk.
+    try (Archive archive = Archive.openArchive(url)) {
+      archive.markDisabled(archive.findNewestHistory());
+    }
+    cluster.runScript("rm -r witnesses");
+    cluster.startNode("a");
+    takeFailure(cluster, "from before `surety archive disable`");
+
+    startNodes(new String[] {"a"}, "--restore");
+    waitUntilActive();
+    assertThat(getMetadata().getConfiguration().getLossyRecoveryCount()).isOne();
   }
 
   @ParameterizedTest
@@ -446,6 +481,21 @@ class ArchiveRestoreTest {
 
     assertThat(callAdmin(AdminClient::getArchive).findValuesAsText("base_snapshot_at"))
         .allMatch(time -> Instant.parse(time).isBefore(outageStart));
+  }
+
+  @Test
+  void keepsTheLagThroughAChangeOfLeader() throws Exception {
+    String[] ids = {"a", "b", "c"};
+    startArchived(ids);
+    cluster.stopAll();
+    cluster.runScript("mv ../archive ../hidden");
+    startNodes(ids);
+    cluster.waitUntil("every group lags", () -> listLagsMs().allMatch(lagMs -> lagMs > 5000));
+    cluster.stopNode("b");
+    cluster.appendEvents("a", 12);
+    cluster.waitUntil("every group reports", () -> listLagsMs().allMatch(lagMs -> lagMs >= 0));
+
+    assertThat(listLagsMs()).allMatch(lagMs -> lagMs < 0 || lagMs > 4000);
   }
 
   /** These nodes retain almost no log, so the outage exceeds its budget. */
@@ -673,6 +723,12 @@ class ArchiveRestoreTest {
             .build()) {
       return call.apply(client.getAdmin());
     }
+  }
+
+  /** A group without a report has -1. */
+  private Stream<Long> listLagsMs() {
+    return callAdmin(AdminClient::getArchive).findValues("lag_ms").stream()
+        .map(it -> it.asLong(-1));
   }
 
   private List<Instant> listEndTimes() {

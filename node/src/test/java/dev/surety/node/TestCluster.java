@@ -47,6 +47,8 @@ final class TestCluster implements AutoCloseable {
   /** Applies to each node that starts later. */
   long snapshotBytesPerSecond = 100L << 20;
 
+  long logBytesPerSnapshot = 32 << 10;
+
   /** Replaces the built-in connectors of each node that starts later. */
   @Nullable ConnectorRegistry connectors;
 
@@ -116,7 +118,8 @@ final class TestCluster implements AutoCloseable {
     NodeOptions parsed =
         CommandLine.populateCommand(new NodeCommand(), arguments.toArray(String[]::new))
             .createOptions();
-    var snapshots = new SnapshotPolicy(32 << 10, Duration.ofMinutes(5), 0, snapshotBytesPerSecond);
+    var snapshots =
+        new SnapshotPolicy(logBytesPerSnapshot, Duration.ofMinutes(5), 0, snapshotBytesPerSecond);
     var options =
         new NodeOptions(
             parsed.dataDirectory(),

@@ -3,7 +3,6 @@ package dev.surety.raft;
 import dev.surety.raft.proto.LogPosition;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The restores that a cluster has committed, as far as this node has stored them.
@@ -15,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param voterChanges by group id, the present {@link KnownVoters#committed}, which a restore
  *     resets
  * @param startIds by node id, the last start that was recorded because most voters of a group could
- *     not prove that their disks are current. Null if the cluster cannot record such starts yet
+ *     not prove that their disks are current.
  */
 public record RestoreRecord(
     String recordingGroupId,
@@ -23,7 +22,7 @@ public record RestoreRecord(
     Map<String, Long> diskIds,
     Map<String, List<String>> placedIds,
     Map<String, LogPosition> voterChanges,
-    @Nullable Map<String, Long> startIds) {
+    Map<String, Long> startIds) {
   public static final RestoreRecord NONE =
-      new RestoreRecord("", 0, Map.of(), Map.of(), Map.of(), null);
+      new RestoreRecord("", 0, Map.of(), Map.of(), Map.of(), Map.of());
 }

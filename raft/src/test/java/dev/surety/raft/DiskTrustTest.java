@@ -239,7 +239,7 @@ class DiskTrustTest extends ClusterTestBase {
     waitUntil("a needs a restore", () -> !cluster.getNode("a").getUnrecordedRestores().isEmpty());
     Map<String, Long> diskIds = cluster.getNode("a").getUnrecordedRestores();
     assertThat(diskIds).containsOnlyKeys(copiedIds);
-    var record = new RestoreRecord("metadata", 1, diskIds, Map.of(), Map.of(), null);
+    var record = new RestoreRecord("metadata", 1, diskIds, Map.of(), Map.of(), Map.of());
     cluster.getNode("a").setRestoreRecord(record);
     cluster.getNode("b").setRestoreRecord(record);
     assertThat(holdsWithin(ELECTION_WINDOW, () -> cluster.getQuarantineReason("a").isEmpty()))

@@ -99,6 +99,9 @@ public final class ArchiveCommand {
           output.printSection(
               status.path("errors"),
               List.of(createColumn("NODE", "node"), createColumn("ERROR", "message")));
+          output.printSection(
+              status.path("unmarked_archives"),
+              List.of(createColumn("DISABLED, BUT NOT YET MARKED AS SUCH IN ITS STORE", "url")));
           if (status.path("awaits_confirmation").asBoolean()) {
             printEndTimes(output, status.path("restore"), "RESTORED UNTIL");
           }

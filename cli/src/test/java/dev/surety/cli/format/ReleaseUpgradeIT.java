@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.surety.cli.format.MockLedger.Effect;
 import dev.surety.cli.format.ReleaseCluster.Append;
 import dev.surety.cli.format.ReleaseCluster.Observations;
+import dev.surety.harness.cluster.ClusterClient;
 import dev.surety.harness.cluster.Commands;
 import dev.surety.harness.cluster.PortRange;
 import dev.surety.raft.wal.FixtureMarkers;
@@ -50,6 +51,15 @@ class ReleaseUpgradeIT {
       }
       cluster.processes.start();
       assertDataIsComplete(cluster, expected);
+      // The fixture has no witness, so these directories could be images of any age.
+      ClusterClient client = cluster.processes.getClient();
+      assertThat(client.getJson("/v1/cluster").required("awaits_disk_confirmation").asBoolean())
+          .isTrue();
+      assertThat(ledger.getContent()).isEqualTo(expected.ledger());
+      for (JsonNode provider : client.getJson("/v1/providers").required("providers")) {
+        String name = provider.required("name").asText();
+        client.sendJson("POST", "/v1/providers/" + name + "/resume", new byte[0]);
+      }
 
       cluster.postJson("parked", "/processors/billing/skip", "{\"event_offset\":0}");
       cluster.appendEvent("scheduled", "cancel", "charge.cancelled", "{}");

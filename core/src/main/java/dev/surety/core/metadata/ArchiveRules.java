@@ -15,10 +15,14 @@ import dev.surety.protocol.Placement;
 import dev.surety.protocol.Recovery;
 import dev.surety.protocol.Rule;
 import dev.surety.protocol.SetProviderPaused;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Enables and disables the archive, and creates a cluster from one. Pure functions. */
 public final class ArchiveRules {
+  /** An archive that was deleted can never be marked, so the oldest entries are dropped. */
+  private static final int MAX_UNMARKED_COUNT = 8;
+
   private ArchiveRules() {}
 
   static void enableArchive(ClusterMetadata.Builder state, MetadataCommand command) {
@@ -52,10 +56,21 @@ public final class ArchiveRules {
       RestoreRules.requireDiskConfirmation(configuration);
     }
     configuration.getArchiveBuilder().clearBarrier();
-    state.clearArchive();
+    if (state.getUnmarkedArchivesCount() == MAX_UNMARKED_COUNT) {
+      state.removeUnmarkedArchives(0);
+    }
+    state.addUnmarkedArchives(state.getArchive()).clearArchive();
   }
 
   static void advanceArchive(ClusterMetadata.Builder state, AdvanceArchive command) {
+    if (command.getMarkedDisabled()) {
+      List<ArchiveSettings> remaining =
+          state.getUnmarkedArchivesList().stream()
+              .filter(each -> !each.getRequestId().equals(command.getRequestId()))
+              .toList();
+      state.clearUnmarkedArchives().addAllUnmarkedArchives(remaining);
+      return;
+    }
     ArchiveSettings settings = state.getArchive();
     if (!state.hasArchive() || !settings.getRequestId().equals(command.getRequestId())) {
       return;
@@ -183,6 +198,7 @@ public final class ArchiveRules {
             .clearRestoredDiskIds()
             .clearSoleStartIds()
             .clearUnprovedStartIds()
+            .clearUnmarkedArchives()
             .addRecoveries(recovery.toBuilder().setBaseVersion(archived.getVersion()))
             .setArchiveRestore(restore);
     MetadataRules.startRecovery(state, recovery.getRecoveryCount());

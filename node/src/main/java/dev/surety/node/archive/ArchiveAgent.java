@@ -21,6 +21,7 @@ import dev.surety.raft.ReplicatedLog;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -65,6 +66,7 @@ public final class ArchiveAgent implements AutoCloseable {
           Thread.ofPlatform().name("archive").daemon().factory(),
           new ThreadPoolExecutor.DiscardPolicy());
   private final GroupUploader.Dependencies dependencies;
+  private final DisableRecorder disableRecorder;
   private final AtomicBoolean isStarted = new AtomicBoolean();
   private final Map<Integer, RetainedIndex> retainedIndexes = new ConcurrentHashMap<>();
 
@@ -91,12 +93,14 @@ public final class ArchiveAgent implements AutoCloseable {
     this.replicas = replicas;
     this.failures = failures;
     dependencies = new GroupUploader.Dependencies(executor, transfers, metadata);
+    disableRecorder = new DisableRecorder(metadata, executor);
   }
 
   public void start(Consumer<@Nullable ArchiveProgress> onProgress, Runnable requestGossip) {
     metadata.addListener(
         next -> {
-          if (next.hasArchive() && !isStarted.getAndSet(true)) {
+          if ((next.hasArchive() || next.getUnmarkedArchivesCount() > 0)
+              && !isStarted.getAndSet(true)) {
             var _ =
                 thread.scheduleWithFixedDelay(
                     () -> runPassOrFail(onProgress, requestGossip),
@@ -169,6 +173,7 @@ public final class ArchiveAgent implements AutoCloseable {
     if (enabled != null && !enabled.isCurrent(current)) {
       closeArchive();
     }
+    disableRecorder.runPending();
     if (!current.hasArchive() || !isRecoveryRuledOut) {
       return null;
     }
@@ -193,6 +198,7 @@ public final class ArchiveAgent implements AutoCloseable {
     private final BackgroundTask<Membership> joinTask =
         new BackgroundTask<>(executor, "join the archive");
     private final Map<Integer, GroupUploader> uploaders = new TreeMap<>();
+    private final Map<Integer, Long> reportedLagsMs = new HashMap<>();
     private @Nullable ArchiveSession session;
 
     EnabledArchive(ArchiveSettings settings) {
@@ -218,15 +224,15 @@ public final class ArchiveAgent implements AutoCloseable {
         }
       }
       checkFence();
+      ArchiveStatus status = ArchiveStatus.mergeStatuses(current, view.listReachable());
+      status.groups().forEach((group, progress) -> reportedLagsMs.put(group, progress.getLagMs()));
       startReads(current);
       if (session != null) {
         uploadEntries(session, current.getConfiguration());
       }
       if (uploaders.containsKey(Groups.METADATA)) {
         controller.runPending(
-            ArchiveStatus.mergeStatuses(current, view.listReachable()),
-            session == null ? null : session.history(),
-            clock.getWallMs());
+            status, session == null ? null : session.history(), clock.getWallMs());
       }
       return describeProgress();
     }
@@ -270,7 +276,14 @@ public final class ArchiveAgent implements AutoCloseable {
           uploaders
               .computeIfAbsent(
                   group,
-                  _ -> new GroupUploader(dependencies, group, status.getTerm(), replica, log))
+                  _ ->
+                      new GroupUploader(
+                          dependencies,
+                          group,
+                          status.getTerm(),
+                          replica,
+                          log,
+                          reportedLagsMs.getOrDefault(group, 0L)))
               .startRead(status, clock.getMonotonicNs());
         }
       }

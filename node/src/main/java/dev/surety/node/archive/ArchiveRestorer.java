@@ -7,6 +7,7 @@ import dev.surety.archive.proto.History;
 import dev.surety.core.metadata.ArchiveRules;
 import dev.surety.core.metadata.Groups;
 import dev.surety.node.FailureHandler;
+import dev.surety.node.ProcessLimits;
 import dev.surety.node.cluster.ClusterOptions;
 import dev.surety.node.cluster.ClusterView;
 import dev.surety.node.cluster.ControllerRunner;
@@ -46,6 +47,11 @@ public final class ArchiveRestorer implements ControllerRunner.Creator, AutoClos
 
   /** For an archive whose last metadata has no settings. */
   public static final Duration DEFAULT_RETENTION = Duration.ofDays(7);
+
+  /** The node serves nothing yet, so the reads can have half of its heap. */
+  private static final int PARALLELISM =
+      Math.clamp(
+          ProcessLimits.HEAP_BYTES / 2 / Archive.MAX_BYTES_PER_REQUEST, Archive.PARALLELISM, 64);
 
   private final ClusterOptions options;
   private final RaftNode raft;
@@ -156,7 +162,7 @@ public final class ArchiveRestorer implements ControllerRunner.Creator, AutoClos
         UUID.nameUUIDFromBytes(
             (new TreeMap<>(recovery.getSurvivorDiskIdsMap()) + describeSource(source))
                 .getBytes(StandardCharsets.UTF_8));
-    try (Archive archive = Archive.openArchive(source.getUrl())) {
+    try (Archive archive = Archive.openArchive(source.getUrl(), PARALLELISM)) {
       History history = continueArchive(archive, source, requestId.toString());
       ArchivedCluster archived = ArchivedCluster.readCluster(archive, history);
       long retentionMs = archived.metadata().getArchive().getRetentionMs();
@@ -225,7 +231,7 @@ public final class ArchiveRestorer implements ControllerRunner.Creator, AutoClos
       throws IOException, InterruptedException, ExecutionException {
     ArchiveRestore restore = current.getArchiveRestore();
     History history = History.parseFrom(restore.getHistory());
-    try (Archive archive = Archive.openArchive(restore.getSource().getUrl())) {
+    try (Archive archive = Archive.openArchive(restore.getSource().getUrl(), PARALLELISM)) {
       transfers.rebuildPartitions(
           archive.openReader(history),
           partitions,

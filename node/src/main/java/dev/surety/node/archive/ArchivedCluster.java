@@ -131,12 +131,16 @@ public record ArchivedCluster(
       long recordedNumber,
       Map<Integer, ClusterConfiguration> configurations)
       throws IOException {
-    History history = plan;
-    while (!history.hasUntilTimeMs() && history.getParentNumber() > recordedNumber) {
-      history = archive.readHistory(history.getParentNumber());
-    }
-    if (history.hasUntilTimeMs()) {
-      return "the restore ends at " + Instant.ofEpochMilli(history.getUntilTimeMs());
+    for (History history = plan; ; history = archive.readHistory(history.getParentNumber())) {
+      if (history.hasUntilTimeMs()) {
+        return "the restore ends at " + Instant.ofEpochMilli(history.getUntilTimeMs());
+      }
+      if (archive.isDisabled(history.getParentNumber())) {
+        return "the archive was disabled";
+      }
+      if (history.getParentNumber() <= recordedNumber) {
+        break;
+      }
     }
     return configurations.entrySet().stream()
         .filter(entry -> !entry.getValue().getArchive().getBarrier())

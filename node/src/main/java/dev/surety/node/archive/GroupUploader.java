@@ -44,7 +44,7 @@ final class GroupUploader {
   private final long term;
   private final Replica replica;
   private final ReplicatedLog log;
-  private final UploadBacklog backlog = new UploadBacklog();
+  private final UploadBacklog backlog;
   private final BackgroundTask<LogCheck.Result> checkTask;
   private final BackgroundTask<Base> baseTask;
   private ReplicaStatus status = ReplicaStatus.getDefaultInstance();
@@ -65,7 +65,13 @@ final class GroupUploader {
   private long logBytesSinceBase;
 
   GroupUploader(
-      Dependencies dependencies, int group, long term, Replica replica, ReplicatedLog log) {
+      Dependencies dependencies,
+      int group,
+      long term,
+      Replica replica,
+      ReplicatedLog log,
+      long inheritedLagMs) {
+    backlog = new UploadBacklog(inheritedLagMs);
     this.dependencies = dependencies;
     this.group = group;
     this.term = term;
@@ -198,7 +204,12 @@ final class GroupUploader {
     if (result == null) {
       return;
     }
-    if (result.lacksEntries()) {
+    if (result.verdict() == LogCheck.Verdict.LACKS_DISABLE) {
+      throw new IOException(
+          "the disks are copies from before `surety archive disable`. Start every node with"
+              + " --restore");
+    }
+    if (result.verdict() == LogCheck.Verdict.LACKS_ENTRIES) {
       throw new IOException(
           ("the log of %s lacks entries that the archive has, so the disks are old copies. Start"
                   + " every node on an empty data directory with --restore-from %s")

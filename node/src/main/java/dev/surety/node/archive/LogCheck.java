@@ -3,8 +3,10 @@ package dev.surety.node.archive;
 import dev.surety.archive.proto.Base;
 import dev.surety.archive.proto.Batch;
 import dev.surety.archive.proto.Cut;
+import dev.surety.archive.proto.History;
 import dev.surety.core.metadata.ArchiveRules;
 import dev.surety.node.MetadataService;
+import dev.surety.protocol.ClusterMetadata;
 import dev.surety.raft.DeliveredEntries;
 import dev.surety.raft.ReplicatedLog;
 import java.io.IOException;
@@ -23,12 +25,22 @@ record LogCheck(ArchiveSession session, int group, ReplicatedLog log, MetadataSe
    * Indexes are those of the Raft log.
    *
    * @param cutIndex negative if the archive cannot restore the group yet
-   * @param lacksEntries the archive has a committed entry that the group has lost
    */
-  record Result(long cutIndex, long deliveredIndex, @Nullable Base base, boolean lacksEntries) {}
+  record Result(long cutIndex, long deliveredIndex, @Nullable Base base, Verdict verdict) {}
+
+  enum Verdict {
+    CURRENT,
+    /** The archive has a committed entry that the group has lost. */
+    LACKS_ENTRIES,
+    /** The archive was disabled after these disks were copied. */
+    LACKS_DISABLE
+  }
 
   /** Blocks. Fails unless the replica still leads. */
   Result runCheck() throws IOException, InterruptedException, ExecutionException {
+    if (lacksDisable()) {
+      return new Result(-1, 0, null, Verdict.LACKS_DISABLE);
+    }
     long offset = session.getIndexOffset(group);
     Cut cut = session.archive().readCuts(session.history()).get(group);
     Base base = session.archive().findNewestBase(session.history(), group);
@@ -40,7 +52,19 @@ record LogCheck(ArchiveSession session, int group, ReplicatedLog log, MetadataSe
         cutIndex > deliveredIndex
             || (base != null && base.getIndex() - offset > deliveredIndex)
             || (cut != null && !hasLastEntries(cut.getIndex(), offset));
-    return new Result(cutIndex, deliveredIndex, base, lacksEntries);
+    return new Result(
+        cutIndex, deliveredIndex, base, lacksEntries ? Verdict.LACKS_ENTRIES : Verdict.CURRENT);
+  }
+
+  /** The mark follows the commit of a disable, so current metadata has that commit. */
+  private boolean lacksDisable() throws IOException, InterruptedException, ExecutionException {
+    History history = session.history();
+    return session.archive().isDisabled(history.getNumber())
+        && readMetadata().getArchive().getRequestId().equals(history.getRequestId());
+  }
+
+  private ClusterMetadata readMetadata() throws InterruptedException, ExecutionException {
+    return metadata.readCurrentMetadata().get().getMetadata();
   }
 
   /** Compares the archived indexes back to the last proposal, as far as both logs have them. */
@@ -72,7 +96,7 @@ record LogCheck(ArchiveSession session, int group, ReplicatedLog log, MetadataSe
 
   /** Returns true if the disks are known to be current, and otherwise fails. */
   private boolean skipComparison() throws IOException, InterruptedException, ExecutionException {
-    if (ArchiveRules.hasUncheckedStart(metadata.readCurrentMetadata().get().getMetadata())) {
+    if (ArchiveRules.hasUncheckedStart(readMetadata())) {
       throw new IOException(
           "the disks may be old images, and the log has no entry in common with the archive. If"
               + " the disks are current, run `surety archive disable`, enable the archive again"

@@ -3,36 +3,34 @@ package dev.surety.node.archive;
 import dev.surety.archive.RestoreReader;
 import dev.surety.archive.proto.Base;
 import dev.surety.core.apply.StateMachine;
-import dev.surety.core.memory.PartitionMemory;
 import dev.surety.core.metadata.Groups;
-import dev.surety.core.state.StateObserver;
-import dev.surety.node.ProcessLimits;
 import dev.surety.node.cluster.MetadataReplica;
 import dev.surety.node.storage.RocksResources;
 import dev.surety.node.storage.RocksStore;
 import dev.surety.node.storage.SnapshotFiles;
 import dev.surety.node.storage.StorageFiles;
 import dev.surety.protocol.ClusterConfiguration;
-import dev.surety.protocol.CommandBatch;
 import dev.surety.protocol.FeatureVersions;
 import dev.surety.raft.ReplicatedLog;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.SecureRandom;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Moves groups' states between replicas and base snapshots. Methods block, and are thread-safe. */
 public final class SnapshotTransfers {
+  private static final Logger LOG = LoggerFactory.getLogger(SnapshotTransfers.class);
+
   private final Path directory;
   private final RocksResources storage;
 
-  /** One transfer at a time bounds the disk space, and lets each clear {@code directory}. */
+  /** One transfer at a time bounds the disk space. */
   private final Semaphore permit = new Semaphore(1, /* fair= */ true);
 
   /** Receives a partition's snapshot, whose files it may move. */
@@ -52,16 +50,17 @@ public final class SnapshotTransfers {
   /** Uploads the state of {@code log}, with its configuration as the base's attributes. */
   Base uploadBase(ArchiveSession session, int group, ReplicatedLog log)
       throws IOException, InterruptedException, ExecutionException {
-    permit.acquire();
+    Path transfer = startTransfer();
+    Path snapshot = transfer.resolve("base");
+    CompletableFuture<Long> export = CompletableFuture.completedFuture(0L);
     try {
-      // An interrupted export may still write to its directory.
-      Path snapshot = Files.createTempDirectory(Files.createDirectories(directory), "base");
-      long index = log.exportSnapshot(snapshot).get();
+      export = log.exportSnapshot(Files.createDirectory(snapshot));
+      long index = export.get();
       ClusterConfiguration configuration;
       if (group == Groups.METADATA) {
         configuration = MetadataReplica.readSnapshot(snapshot).getConfiguration();
       } else {
-        try (RocksStore store = openSnapshot(snapshot, directory.resolve("state"))) {
+        try (RocksStore store = openSnapshot(snapshot, transfer.resolve("state"), storage)) {
           var machine = new StateMachine(store, 0);
           checkAppliedIndex(snapshot, machine, index);
           configuration = machine.getState().getConfiguration();
@@ -77,58 +76,27 @@ public final class SnapshotTransfers {
               configuration.toByteString(),
               /* reusesChunks= */ true);
     } finally {
-      releaseDirectory();
+      // After an interrupt the export still runs, and its replica fails if a write does.
+      var _ = export.whenComplete((_, _) -> deleteTransfer(transfer));
+      permit.release();
     }
   }
 
   /** Applies the archived entries of {@code partitions} to their bases. */
   void rebuildPartitions(RestoreReader reader, List<Integer> partitions, SnapshotConsumer consumer)
       throws IOException, InterruptedException, ExecutionException {
-    var memory = new PartitionMemory(ProcessLimits.HEAP_BYTES);
-    memory.setReplicaCount(partitions.size());
-    Map<Integer, RocksStore> stores = new TreeMap<>();
-    Map<Integer, StateMachine> machines = new TreeMap<>();
-    permit.acquire();
+    Path transfer = startTransfer();
     try {
-      for (int group : partitions) {
-        Path base = Files.createDirectories(directory.resolve("base-" + group));
-        reader.downloadBase(group, base);
-        RocksStore store = openSnapshot(base, directory.resolve("state-" + group));
-        stores.put(group, store);
-        var machine = new StateMachine(store, new SecureRandom().nextLong(), memory);
-        checkAppliedIndex(base, machine, reader.getBase(group).getIndex());
-        machines.put(group, machine);
-        StorageFiles.deleteDirectory(base);
-      }
-      reader.readEntries(
-          partitions,
-          (group, entry) -> {
-            StateMachine machine = Objects.requireNonNull(machines.get(group));
-            machine.applyBatch(
-                entry.getIndex(), CommandBatch.parseFrom(entry.getData()), StateObserver.NONE);
-            if (machine.hasWriteBacklog()) {
-              Objects.requireNonNull(stores.get(group)).awaitWrites();
-            }
-          });
-      for (int group : partitions) {
-        StateMachine machine = Objects.requireNonNull(machines.get(group));
-        machine.flushChanges();
-        Path snapshot = directory.resolve("snapshot-" + group);
-        Objects.requireNonNull(stores.get(group))
-            .saveSnapshot(
-                snapshot,
-                machine.getState().getAppliedIndex(),
-                machine.getState().getFeatureVersion())
-            .get();
-        consumer.acceptSnapshot(group, snapshot);
-      }
+      new PartitionRebuilder(transfer, storage, partitions.size())
+          .rebuildPartitions(reader, partitions, consumer);
     } finally {
-      stores.values().forEach(RocksStore::close);
-      releaseDirectory();
+      deleteTransfer(transfer);
+      permit.release();
     }
   }
 
-  private RocksStore openSnapshot(Path snapshot, Path stateDirectory) throws IOException {
+  static RocksStore openSnapshot(Path snapshot, Path stateDirectory, RocksResources storage)
+      throws IOException {
     FeatureVersions.requireSupported("A base snapshot", SnapshotFiles.readFeatureVersion(snapshot));
     SnapshotFiles.installSnapshot(snapshot, stateDirectory);
     // After a failed write, the store's next read or snapshot fails too.
@@ -136,7 +104,7 @@ public final class SnapshotTransfers {
   }
 
   /** The log continues after {@code index}, so a state that is behind would skip entries. */
-  private static void checkAppliedIndex(Path snapshot, StateMachine machine, long index)
+  static void checkAppliedIndex(Path snapshot, StateMachine machine, long index)
       throws IOException {
     long expectedIndex = SnapshotFiles.readAppliedIndex(snapshot);
     long actualIndex = machine.getState().getAppliedIndex();
@@ -147,11 +115,22 @@ public final class SnapshotTransfers {
     }
   }
 
-  private void releaseDirectory() throws IOException {
+  /** Takes the permit, and returns a new directory. */
+  private Path startTransfer() throws IOException, InterruptedException {
+    permit.acquire();
     try {
-      StorageFiles.deleteDirectory(directory);
-    } finally {
+      return Files.createTempDirectory(Files.createDirectories(directory), "transfer");
+    } catch (IOException e) {
       permit.release();
+      throw e;
+    }
+  }
+
+  private static void deleteTransfer(Path transfer) {
+    try {
+      StorageFiles.deleteDirectory(transfer);
+    } catch (IOException | UncheckedIOException e) {
+      LOG.warn("Cannot delete {} before the next start: {}", transfer, e.toString());
     }
   }
 }

@@ -16,6 +16,14 @@ final class UploadBacklog {
   private long appliedIndex = -1;
   private long appliedVersion;
   private long archivedVersion;
+  private long inheritedLagNs;
+
+  /**
+   * @param inheritedLagMs what the previous leader last reported
+   */
+  UploadBacklog(long inheritedLagMs) {
+    inheritedLagNs = TimeUnit.MILLISECONDS.toNanos(inheritedLagMs);
+  }
 
   /** The state at {@code index} must include {@code version}. */
   void recordApplied(long index, long version, long nowNs) {
@@ -29,7 +37,8 @@ final class UploadBacklog {
         last != null
             && (samples.size() >= MAX_SAMPLE_COUNT
                 || (last.version() == version && nowNs - last.timeNs() < RESOLUTION_NS));
-    long timeNs = extendsLast ? samples.removeLast().timeNs() : nowNs;
+    long timeNs = extendsLast ? samples.removeLast().timeNs() : nowNs - inheritedLagNs;
+    inheritedLagNs = 0;
     samples.addLast(new Sample(Math.max(1, appliedIndex), version, timeNs));
   }
 

@@ -55,9 +55,7 @@ public final class RestoreRecorder {
                 stored,
                 placement ->
                     LogPositions.of(placement.getVotersTerm(), placement.getVotersIndex())),
-            Rule.UNPROVED_STARTS.holdsAt(stored.getConfiguration().getFeatureVersion())
-                ? stored.getUnprovedStartIdsMap()
-                : null));
+            stored.getUnprovedStartIdsMap()));
     int voterCount = stored.getMetadataGroup().getReplicaIdsCount();
     if (voterCount > 1) {
       raft.getDiskIdentity().recordVoterCount(voterCount);
@@ -152,11 +150,10 @@ public final class RestoreRecorder {
 
   private void submitUnprovedStarts() {
     Map<String, Long> startIds = raft.getUnrecordedStarts();
-    if (metadata
-        .getMetadata()
-        .getUnprovedStartIdsMap()
-        .entrySet()
-        .containsAll(startIds.entrySet())) {
+    ClusterMetadata current = metadata.getMetadata();
+    // Before that version, the groups wait until the last node is upgraded.
+    if (!Rule.UNPROVED_STARTS.holdsAt(current.getConfiguration().getFeatureVersion())
+        || current.getUnprovedStartIdsMap().entrySet().containsAll(startIds.entrySet())) {
       return;
     }
     RecordUnprovedStart.Builder command = RecordUnprovedStart.newBuilder().putAllStartIds(startIds);

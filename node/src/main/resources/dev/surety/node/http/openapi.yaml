@@ -410,9 +410,13 @@ components:
             required: [group, lag_ms, base_snapshot_at]
             properties:
               group: {type: string}
-              lag_ms: {type: [integer, "null"], description: "For how long an entry has waited under the present leader, or null if no leader reports"}
+              lag_ms: {type: [integer, "null"], description: "For how long an entry has waited, or null if no leader reports"}
               base_snapshot_at: {type: [string, "null"]}
         errors: {type: array, items: {type: object, required: [node, message], properties: {node: {type: string}, message: {type: string}}}}
+        unmarked_archives:
+          description: Disabled archives whose store has not taken the record of that yet
+          type: array
+          items: {type: object, required: [url], properties: {url: {type: string}}}
         restore:
           description: The last restore from an archive
           type: object

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 
 class UploadBacklogTest {
-  private final UploadBacklog backlog = new UploadBacklog();
+  private final UploadBacklog backlog = new UploadBacklog(0);
 
   @Test
   void datesTheLagByTheOldestEntryThatIsNotArchived() {

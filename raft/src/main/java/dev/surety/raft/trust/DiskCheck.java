@@ -19,7 +19,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -355,14 +354,14 @@ public final class DiskCheck {
     }
     unrecordedStarts = startIds;
     quarantineReason =
-        "the disks of %s may be old images; waiting for the cluster to record that"
+        "the disks of %s may be old images; waiting for the cluster to record that, which needs every member on release 0.4.0 or later"
             .formatted(String.join(", ", startIds.keySet()));
     return true;
   }
 
   private boolean recordsStarts() {
     RestoreRecord restores = ports.getRestores();
-    return restores.startIds() != null
+    return !restores.recordingGroupId().isEmpty()
         && recoveryTerm == 0
         && !groupId.equals(restores.recordingGroupId());
   }
@@ -514,7 +513,7 @@ public final class DiskCheck {
     return report
         .setIsTrusted(isTrusted)
         .setUnprovedStartId(isUnproved() ? ports.getDisk().marker().getWitnessId() : 0)
-        .putAllRecordedStartIds(Objects.requireNonNullElse(restores.startIds(), Map.of()))
+        .putAllRecordedStartIds(restores.startIds())
         .setKnownRuns(fence.describeRuns())
         .setCondition(getCondition())
         .setLastLog(core.getLog().getLastPosition())

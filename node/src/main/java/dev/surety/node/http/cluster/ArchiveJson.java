@@ -46,6 +46,11 @@ final class ArchiveJson {
           item.writeStringField("node", error.getKey());
           item.writeStringField("message", error.getValue());
         });
+    Json.writeObjects(
+        json,
+        "unmarked_archives",
+        metadata.getUnmarkedArchivesList(),
+        (item, unmarked) -> item.writeStringField("url", unmarked.getUrl()));
     if (metadata.hasArchiveRestore()) {
       ArchiveRestore restore = metadata.getArchiveRestore();
       json.writeObjectFieldStart("restore");
