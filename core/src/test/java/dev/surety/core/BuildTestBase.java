@@ -47,6 +47,7 @@ abstract class BuildTestBase extends OperatorTestBase {
     String timerName = "";
 
     int featureVersion = WorkerProtocol.FEATURE_VERSION;
+    Runnable afterAnswer = () -> {};
     boolean fails;
     boolean silent;
     boolean recordsObligations;
@@ -139,6 +140,7 @@ abstract class BuildTestBase extends OperatorTestBase {
         }
       }
       fixture.partition.handleDeliveryResult(this, result.build());
+      afterAnswer.run();
       fixture.advanceTime(Duration.ofSeconds(2));
     }
 

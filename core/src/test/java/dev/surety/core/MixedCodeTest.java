@@ -13,6 +13,7 @@ import dev.surety.protocol.PartitionRequest;
 import dev.surety.protocol.StateEntry;
 import dev.surety.protocol.Worker;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -35,6 +36,26 @@ class MixedCodeTest extends BuildTestBase {
     processEvents("usage3");
 
     assertThat(third.replayedOffsets).isEmpty();
+  }
+
+  /** In the rerun, the first event stores a value and the second changes it by a splice. */
+  @ParameterizedTest
+  @CsvSource({"second, 1", "other, 0"})
+  void rerunComparesValuesWithTheirSplices(String rerunPrefix, int expectedDeliveryCount) {
+    String text = "x".repeat(4_000);
+    List<StateEntry> entries =
+        new ArrayList<>(List.of(StateSpliceTest.createEntry("k", "first" + text)));
+    Worker first = deployWorker(new Worker(1, 0, 1, entries));
+    processEvents("usage1");
+    deployWorker(new Worker(2, 0, 2, List.of(StateSpliceTest.createEntry("k", "second" + text))));
+    processEvents("usage2");
+    first.afterAnswer = () -> entries.set(0, StateSpliceTest.createEntry("k", rerunPrefix + text));
+    rerunEvents(deployWorker(first));
+
+    Worker third = deployWorker(new Worker(3, 0, 3, List.of()));
+    processEvents("usage3");
+
+    assertThat(third.answeredDeliveries).hasSize(expectedDeliveryCount);
   }
 
   @ParameterizedTest

@@ -39,6 +39,8 @@ public enum Rule {
   RERUN_TRACKING(2),
   /** The event types of a rolled-back version stay pending. */
   ROLLED_BACK_TYPES(2),
+  /** A checkpoint lists its first spilled values, and a commit can change them by splices. */
+  STATE_SPLICES(3),
   /** Checkpoints and state entries record the code that wrote them. */
   STATE_WRITERS(2),
   /** A timer records the code that set it. */

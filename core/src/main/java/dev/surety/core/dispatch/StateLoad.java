@@ -3,6 +3,7 @@ package dev.surety.core.dispatch;
 import com.google.protobuf.ByteString;
 import dev.surety.core.processor.StateChunks;
 import dev.surety.core.state.PartitionState;
+import dev.surety.core.state.SpilledValues;
 import dev.surety.core.state.StreamKeys;
 import dev.surety.core.state.Table;
 import dev.surety.core.store.BufferedStore;
@@ -10,6 +11,7 @@ import dev.surety.core.store.Key;
 import dev.surety.protocol.Checkpoint;
 import dev.surety.protocol.EncodedStateEntries;
 import dev.surety.protocol.EntryWriters;
+import dev.surety.protocol.SpilledValue;
 import dev.surety.protocol.StateEntry;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,6 +21,11 @@ import org.jspecify.annotations.Nullable;
 public final class StateLoad {
   private static final int PAGE_ENTRY_COUNT = 1024;
   private static final int PAGE_BYTES = 1 << 20;
+
+  private final StreamKeys keys;
+
+  /** The checkpoint at the start of the load, whose splices apply to the entries. */
+  private final Checkpoint firstCheckpoint;
 
   private final int pageEntryCount;
 
@@ -34,6 +41,8 @@ public final class StateLoad {
 
   public StateLoad(StreamKeys keys, Checkpoint checkpoint) {
     StateChunks.requireMerged(checkpoint);
+    this.keys = keys;
+    firstCheckpoint = checkpoint;
     epoch = checkpoint.getEpoch();
     unreadCount = checkpoint.getSpilledEntryCount();
     long countPerPage = (long) PAGE_BYTES * unreadCount / Math.max(1, checkpoint.getStateBytes());
@@ -91,11 +100,19 @@ public final class StateLoad {
     if (nextKey == null) {
       return;
     }
+    if (firstCheckpoint.getSpilledValuesCount() == firstCheckpoint.getSpilledEntryCount()
+        && fitsOnePage(firstCheckpoint)) {
+      // Point reads are several times cheaper than a scan.
+      for (SpilledValue listed : firstCheckpoint.getSpilledValuesList()) {
+        addStoredEntry(SpilledValues.getStoredEntry(state, keys, firstCheckpoint, listed));
+      }
+      nextKey = null;
+      return;
+    }
     BufferedStore.Page<StateEntry> page =
         state.scan(prefix, nextKey, pageEntryCount, StateEntry.parser());
     for (BufferedStore.Entry<StateEntry> entry : page.entries()) {
-      entries.add(entry.value());
-      byteCount += EntryWriters.measureEntry(entry.value());
+      addStoredEntry(entry.value());
     }
     if (entries.size() > PAGE_ENTRY_COUNT) {
       encodedEntries = encodedEntries.concat(EncodedStateEntries.encodeEntries(entries));
@@ -103,5 +120,11 @@ public final class StateLoad {
     }
     unreadCount -= page.entries().size();
     nextKey = unreadCount == 0 ? null : page.nextKey();
+  }
+
+  private void addStoredEntry(StateEntry stored) {
+    StateEntry entry = SpilledValues.applySplices(firstCheckpoint, stored);
+    entries.add(entry);
+    byteCount += EntryWriters.measureEntry(entry);
   }
 }

@@ -3,6 +3,7 @@ package dev.surety.core.dispatch;
 import dev.surety.core.leader.LeaderContext;
 import dev.surety.core.processor.StateChunks;
 import dev.surety.core.processor.StateMeasurement;
+import dev.surety.core.processor.StateSplicer;
 import dev.surety.core.state.CommandResult;
 import dev.surety.core.state.StreamKeys;
 import dev.surety.protocol.Checkpoint;
@@ -24,6 +25,9 @@ import java.util.SequencedMap;
 public final class StateMerger {
   /** A commit with more changes stores them in chunks. */
   private static final int MAX_DIRECT_CHANGE_COUNT = 10_000;
+
+  /** A large result with so few changes has large values, which splices may replace. */
+  private static final int MAX_PARSED_CHANGE_COUNT = 64;
 
   private final LeaderContext context;
 
@@ -48,9 +52,10 @@ public final class StateMerger {
     }
   }
 
-  /** Sets the {@code state_totals} of a large commit, over several tasks. */
+  /** Sets the splices of a small commit, or over several tasks the totals of a large one. */
   void prepareCommit(String stream, Commit.Builder commit, Runnable onPrepared) {
     if (commit.getEncodedStateChanges().isEmpty()) {
+      StateSplicer.spliceChanges(context.state(), stream, commit);
       onPrepared.run();
       return;
     }
@@ -58,6 +63,10 @@ public final class StateMerger {
     var changes = new EncodedStateEntries(commit.getEncodedStateChanges());
     Checkpoint checkpoint =
         context.state().findCheckpoint(keys, commit.getCondition().getProcessorId());
+    if (changes.size() <= MAX_PARSED_CHANGE_COUNT) {
+      commit.clearEncodedStateChanges().addAllStateChanges(changes);
+      StateSplicer.spliceChanges(context.state(), stream, commit);
+    }
     if (checkpoint == null || changes.size() <= MAX_DIRECT_CHANGE_COUNT) {
       onPrepared.run();
       return;

@@ -13,6 +13,7 @@ import dev.surety.core.rerun.RerunApplier;
 import dev.surety.core.rerun.SupersedeKeyScan;
 import dev.surety.core.state.CommandResult;
 import dev.surety.core.state.DerivedIds;
+import dev.surety.core.state.SpilledValues;
 import dev.surety.core.state.StreamWriter;
 import dev.surety.core.stream.EmitChains;
 import dev.surety.protocol.Checkpoint;
@@ -26,6 +27,7 @@ import dev.surety.protocol.ObligationRecorded;
 import dev.surety.protocol.ObligationRequest;
 import dev.surety.protocol.OperatorAction;
 import dev.surety.protocol.Rule;
+import dev.surety.protocol.SpilledValue;
 import dev.surety.protocol.StreamRecord;
 import dev.surety.protocol.TimerChange;
 import dev.surety.protocol.TimerOrigin;
@@ -61,13 +63,23 @@ public final class CheckpointApplier {
         }
       }
     }
+    for (SpilledValue spliced : commit.getSplicedValuesList()) {
+      if (commit.hasStateTotals()
+          || SpilledValues.findListedValue(checkpoint, spliced.getKey()) == null) {
+        return rejectAsInvalid("spliced_values: \"" + spliced.getKey() + "\" cannot be spliced");
+      }
+    }
     boolean hasBuildIds = stream.state.isApplying(Rule.BUILD_IDS);
     CodeRevision revision = hasBuildIds ? null : Builds.getRevision(stream.state, commit);
     StateUpdate changes =
         commit.hasStateTotals()
             ? new StateChunks(stream, commit, revision)
             : new StateChanges(
-                stream, checkpoint, EncodedStateEntries.listChanges(commit), revision);
+                stream,
+                checkpoint,
+                EncodedStateEntries.listChanges(commit),
+                commit.getSplicedValuesList(),
+                revision);
     if (changes.getStateBytes() > Limits.MAX_STATE_BYTES) {
       return rejectAsInvalid(
           "state: the limit is %d bytes, actual %d"

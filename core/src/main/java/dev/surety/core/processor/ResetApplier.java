@@ -4,6 +4,7 @@ import dev.surety.core.replay.StateWriters;
 import dev.surety.core.rerun.SupersedeKeyScan;
 import dev.surety.core.state.CommandResult;
 import dev.surety.core.state.PartitionState;
+import dev.surety.core.state.SpilledValues;
 import dev.surety.core.state.StreamWriter;
 import dev.surety.core.state.Table;
 import dev.surety.protocol.Checkpoint;
@@ -25,7 +26,11 @@ public final class ResetApplier {
     }
     String processorId = checkpoint.getProcessorId();
     Checkpoint.Builder result = checkpoint.toBuilder().setEpoch(command.getNewEpoch());
+    result.clearSpilledValues();
     if (command.hasPartialBytes()) {
+      checkpoint.getSpilledValuesList().stream()
+          .filter(listed -> !command.getSpilledKeysList().contains(listed.getKey()))
+          .forEach(result::addSpilledValues);
       result
           .setRebuildRequired(true)
           .setSpilledEntryCount(checkpoint.getSpilledEntryCount() - command.getSpilledKeysCount())
@@ -81,11 +86,10 @@ public final class ResetApplier {
     return Stream.concat(
             command.hasPartialBytes() ? Stream.empty() : checkpoint.getInlineStateList().stream(),
             command.getSpilledKeysList().stream()
-                .map(
+                .flatMap(
                     name ->
-                        stream.keys.createKey(
-                            Table.SPILLED_STATE, checkpoint.getProcessorId(), name))
-                .flatMap(key -> Stream.ofNullable(stream.store.get(key, StateEntry.parser()))))
+                        Stream.ofNullable(
+                            SpilledValues.findEntry(stream.state, stream.keys, checkpoint, name))))
         .toList();
   }
 }

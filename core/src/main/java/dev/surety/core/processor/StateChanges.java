@@ -4,12 +4,14 @@ import dev.surety.core.replay.CodeRevision;
 import dev.surety.core.replay.EntryMarks;
 import dev.surety.core.replay.StateWriters;
 import dev.surety.core.state.DerivedIds;
+import dev.surety.core.state.SpilledValues;
 import dev.surety.core.state.StreamWriter;
 import dev.surety.core.state.Table;
 import dev.surety.core.store.Key;
 import dev.surety.protocol.Checkpoint;
 import dev.surety.protocol.EntryWriters;
 import dev.surety.protocol.Rule;
+import dev.surety.protocol.SpilledValue;
 import dev.surety.protocol.StateEntry;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
@@ -18,6 +20,7 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -29,11 +32,14 @@ public final class StateChanges implements StateUpdate {
   static final int MAX_INLINE_BYTES = 2048;
 
   private final StreamWriter stream;
+  private final Checkpoint checkpoint;
   private final String processorId;
   private final boolean hadSpilledEntries;
   private final boolean computesHashes;
   private final Map<String, StateEntry> inlineEntries = new LinkedHashMap<>();
+  private final Map<String, SpilledValue> listedValues = new LinkedHashMap<>();
   private final List<StateEntry> changes;
+  private final boolean hasSplices;
   private final @Nullable CodeRevision revision;
   private final @Nullable CodeRevision newestWriter;
 
@@ -48,12 +54,14 @@ public final class StateChanges implements StateUpdate {
   private long hashDifference;
 
   /**
+   * @param splicedValues have keys that {@code checkpoint} lists and {@code changes} lack
    * @param revision the code that made {@code changes}, or null from {@link Rule#BUILD_IDS} on
    */
   StateChanges(
       StreamWriter stream,
       Checkpoint checkpoint,
       List<StateEntry> changes,
+      List<SpilledValue> splicedValues,
       @Nullable CodeRevision revision) {
     this.revision = revision;
     newestWriter =
@@ -61,7 +69,9 @@ public final class StateChanges implements StateUpdate {
             ? StateWriters.getNewestWriter(stream.state, checkpoint)
             : null;
     this.stream = stream;
+    this.checkpoint = checkpoint;
     this.changes = changes;
+    hasSplices = !splicedValues.isEmpty();
     processorId = checkpoint.getProcessorId();
     spilledEntryCount = checkpoint.getSpilledEntryCount();
     hadSpilledEntries = spilledEntryCount > 0;
@@ -71,6 +81,10 @@ public final class StateChanges implements StateUpdate {
       inlineEntries.put(entry.getKey(), entry);
       inlineBytes += EntryWriters.measureEntry(entry);
     }
+    for (SpilledValue listed : checkpoint.getSpilledValuesList()) {
+      listedValues.put(listed.getKey(), listed);
+    }
+    splicedValues.forEach(this::replaceSplices);
     for (int index : findLastChanges(changes)) {
       if (index >= 0) {
         removeEntry(index);
@@ -88,7 +102,7 @@ public final class StateChanges implements StateUpdate {
 
   @Override
   public boolean isEmpty() {
-    return changes.isEmpty();
+    return changes.isEmpty() && !hasSplices;
   }
 
   @Override
@@ -105,19 +119,24 @@ public final class StateChanges implements StateUpdate {
   }
 
   @Override
-  public void storeInto(Checkpoint.Builder checkpoint) {
+  public void storeInto(Checkpoint.Builder result) {
     spilledDeletions.stream().forEach(index -> stream.store.delete(createSpilledKey(index)));
     spilledInsertions.stream()
         .forEach(index -> stream.store.insert(createSpilledKey(index), createEntry(index)));
-    checkpoint
+    result
         .clearInlineState()
         .addAllInlineState(inlineEntries.values())
+        .clearSpilledValues()
+        .addAllSpilledValues(listedValues.values())
         .setSpilledEntryCount(spilledEntryCount)
         .setStateBytes(stateBytes);
   }
 
   /** Returns the index of each key's last change at the index of its first one, else -1. */
   private static int[] findLastChanges(List<StateEntry> changes) {
+    if (changes.size() <= 1) {
+      return new int[changes.size()];
+    }
     long[] hashesAndIndexes = new long[changes.size()];
     Arrays.setAll(
         hashesAndIndexes,
@@ -139,12 +158,31 @@ public final class StateChanges implements StateUpdate {
     return lastIndexes;
   }
 
+  private void replaceSplices(SpilledValue spliced) {
+    SpilledValue old = Objects.requireNonNull(listedValues.put(spliced.getKey(), spliced));
+    stateBytes += spliced.getEntryBytes() - old.getEntryBytes();
+    if (computesHashes) {
+      StateEntry stored = SpilledValues.getStoredEntry(stream.state, stream.keys, checkpoint, old);
+      hashDifference +=
+          computeHash(SpilledValues.applySplices(old, stored))
+              - computeHash(SpilledValues.applySplices(spliced, stored));
+    }
+  }
+
   private void removeEntry(int index) {
-    StateEntry old = inlineEntries.remove(changes.get(index).getKey());
+    String name = changes.get(index).getKey();
+    SpilledValue listed = listedValues.remove(name);
+    if (listed != null && !computesHashes) {
+      spilledDeletions.set(index);
+      spilledEntryCount--;
+      stateBytes -= listed.getEntryBytes();
+      return;
+    }
+    StateEntry old = inlineEntries.remove(name);
     if (old != null) {
       inlineBytes -= EntryWriters.measureEntry(old);
     } else if (hadSpilledEntries) {
-      old = stream.store.get(createSpilledKey(index), StateEntry.parser());
+      old = SpilledValues.findEntry(stream.state, stream.keys, checkpoint, name);
       if (old != null) {
         spilledDeletions.set(index);
         spilledEntryCount--;
@@ -173,6 +211,12 @@ public final class StateChanges implements StateUpdate {
     } else {
       spilledInsertions.set(index);
       spilledEntryCount++;
+      if (listedValues.size() < SpilledValues.MAX_LISTED_COUNT
+          && stream.state.isApplying(Rule.STATE_SPLICES)) {
+        listedValues.put(
+            entry.getKey(),
+            SpilledValue.newBuilder().setKey(entry.getKey()).setEntryBytes(size).build());
+      }
     }
   }
 

@@ -12,6 +12,7 @@ import dev.surety.protocol.EncodedStateEntries;
 import dev.surety.protocol.MergeState;
 import dev.surety.protocol.Rule;
 import dev.surety.protocol.UnmergedChanges;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -98,7 +99,8 @@ public final class StateChunks implements StateUpdate {
             ? null
             : new CodeRevision(unmerged.getProcessorVersion(), unmerged.getBuildNumber());
     Checkpoint.Builder result = checkpoint.toBuilder();
-    new StateChanges(stream, checkpoint, new EncodedStateEntries(chunk.getValue()), revision)
+    new StateChanges(
+            stream, checkpoint, new EncodedStateEntries(chunk.getValue()), List.of(), revision)
         .storeInto(result);
     stream.store.delete(key);
     int nextIndex = unmerged.getNextChunkIndex() + 1;

@@ -1,8 +1,8 @@
 package dev.surety.core.processor;
 
 import dev.surety.core.state.PartitionState;
+import dev.surety.core.state.SpilledValues;
 import dev.surety.core.state.StreamKeys;
-import dev.surety.core.state.Table;
 import dev.surety.protocol.Checkpoint;
 import dev.surety.protocol.EntryWriters;
 import dev.surety.protocol.StateEntry;
@@ -76,8 +76,6 @@ public final class StateMeasurement {
     StateEntry inline = inlineEntries.get(name);
     return inline != null || checkpoint.getSpilledEntryCount() == 0
         ? inline
-        : state.store.get(
-            keys.createKey(Table.SPILLED_STATE, checkpoint.getProcessorId(), name),
-            StateEntry.parser());
+        : SpilledValues.findEntry(state, keys, checkpoint, name);
   }
 }

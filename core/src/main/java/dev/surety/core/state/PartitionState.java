@@ -258,7 +258,9 @@ public final class PartitionState {
     }
     List<StateEntry> entries = new ArrayList<>(checkpoint.getInlineStateList());
     Key prefix = keys.createKey(Table.SPILLED_STATE, checkpoint.getProcessorId(), "");
-    store.scanAll(prefix, StateEntry.parser()).forEach(entry -> entries.add(entry.value()));
+    store
+        .scanAll(prefix, StateEntry.parser())
+        .forEach(entry -> entries.add(SpilledValues.applySplices(checkpoint, entry.value())));
     return entries;
   }
 

@@ -8,6 +8,7 @@ import dev.surety.core.state.Table;
 import dev.surety.core.store.BaseStore;
 import dev.surety.core.store.Key;
 import dev.surety.protocol.Checkpoint;
+import dev.surety.protocol.EntryWriters;
 import dev.surety.protocol.StreamRecord;
 import dev.surety.sdk.StateKey;
 import dev.surety.simulation.cluster.SimulatedProcessors.Order;
@@ -116,6 +117,7 @@ final class FinalChecker {
   }
 
   private void checkOffsetHash(String stream, String processorId, Predicate<StreamRecord> filter) {
+    checkStateBytes(stream, processorId);
     long expected = 0;
     List<StreamRecord> records = checker.getRecords(stream);
     for (int offset = 0; offset < records.size(); offset++) {
@@ -126,6 +128,20 @@ final class FinalChecker {
     require(
         getStateValue(stream, processorId, SimulatedProcessors.OFFSET_HASH) == expected,
         "a processor did not see each event once, in order",
+        processorId + " on " + stream);
+  }
+
+  private void checkStateBytes(String stream, String processorId) {
+    PartitionState state = checker.getState(stream);
+    var keys = new StreamKeys(stream);
+    Checkpoint checkpoint = state.findCheckpoint(keys, processorId);
+    require(
+        checkpoint == null
+            || checkpoint.getStateBytes()
+                == state.getProcessorState(keys, checkpoint).stream()
+                    .mapToLong(EntryWriters::measureEntry)
+                    .sum(),
+        "state_bytes is not the size of the state",
         processorId + " on " + stream);
   }
 

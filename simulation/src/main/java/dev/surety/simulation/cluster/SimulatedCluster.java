@@ -65,6 +65,7 @@ public final class SimulatedCluster {
   final SimulatedEndpoints endpoints = new SimulatedEndpoints(this);
   final List<SimulatedLog> logs = new ArrayList<>();
   final SimulatedRestore restore = new SimulatedRestore(this);
+  final StateChecker stateChecker = new StateChecker();
   final SimulatedArchive archive;
   final List<NodeProcess> processes = new ArrayList<>();
   final boolean restoresCopies;

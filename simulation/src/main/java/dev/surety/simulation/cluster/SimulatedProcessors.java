@@ -139,7 +139,7 @@ final class SimulatedProcessors {
     if (order.paddingLength() == 0) {
       context.remove(padding);
     } else {
-      context.set(padding, "x".repeat(order.paddingLength()));
+      context.set(padding, createPadding(order.paddingLength(), event.offset()));
     }
     if (order.timerMs() >= 0) {
       context.setTimer("timer-" + event.offset(), event.time().plusMillis(order.timerMs()));
@@ -150,6 +150,12 @@ final class SimulatedProcessors {
     if (order.failsInFirstRelease() && release == 1) {
       throw new IllegalStateException("The first release cannot process " + event.id());
     }
+  }
+
+  /** Two values of one {@code length} differ in a few bytes, so a commit can have splices. */
+  private static String createPadding(int length, long offset) {
+    String half = "x".repeat(length / 2 - 2);
+    return offset + half + offset % 7 + half;
   }
 
   private static Obligation createObligation(Event event, Effect effect, long nonce) {

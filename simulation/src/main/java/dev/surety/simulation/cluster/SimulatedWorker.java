@@ -105,6 +105,7 @@ final class SimulatedWorker {
                     this, DeliveryStarted.newBuilder().setEpoch(delivery.getEpoch()).build()));
       }
       DeliveryResult result = runner.runDelivery(delivery);
+      cluster.stateChecker.checkDelivery(delivery, result);
       process.post(timeline.drawLatencyNs(), () -> partition.handleDeliveryResult(this, result));
     }
   }
