@@ -8,7 +8,9 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;
-import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -27,26 +29,11 @@ class ChaosIT {
       """;
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void findsNoViolationUnderFaults(boolean usesRegressionFaults, @TempDir Path directory)
+  @ValueSource(strings = {"", REGRESSION_FAULTS})
+  void findsNoViolationUnderFaultsWithoutAnArchive(String faults, @TempDir Path directory)
       throws IOException {
-    Path reportFile = directory.resolve("report.json");
-    String[] arguments = {
-      "chaos", "--seed=1", "--duration=30s", "--rate=100", "--report=" + reportFile
-    };
-    if (usesRegressionFaults) {
-      arguments = Arrays.copyOf(arguments, arguments.length + 1);
-      arguments[arguments.length - 1] =
-          "--faults=" + REGRESSION_FAULTS.strip().replaceAll("\\s+", ",");
-    }
-    var output = new StringWriter();
-    var writer = new PrintWriter(output, true);
+    JsonNode report = runChaos(directory, faults, "--duration=30s", "--archive=none");
 
-    int status = Main.createCommandLine(arguments).setOut(writer).setErr(writer).execute(arguments);
-
-    assertThat(status).as(output.toString()).isZero();
-    JsonNode report = new ObjectMapper().readTree(reportFile.toFile());
-    assertThat(report.get("violations").asLong()).isZero();
     assertThat(report.get("fault_counts").size()).isGreaterThanOrEqualTo(3);
     assertThat(report.at("/checked/acknowledged_event_count").asLong()).isGreaterThan(3_000);
     for (String count :
@@ -61,5 +48,40 @@ class ChaosIT {
         }) {
       assertThat(report.path("checked").path(count).asLong()).as(count).isPositive();
     }
+  }
+
+  @Test
+  void findsNoViolationAcrossRestoresFromTheArchive(@TempDir Path directory) throws IOException {
+    String faults = "old_images restore_beside_old_cluster slow_archive deploy ambiguous_calls";
+
+    JsonNode report = runChaos(directory, faults, "--duration=0s", "--each-fault");
+
+    assertThat(report.get("fault_counts").fieldNames())
+        .toIterable()
+        .containsExactlyInAnyOrder(faults.split(" ", -1));
+    assertThat(report.at("/checked/repeated_after_restore_count").asLong()).isPositive();
+    assertThat(report.at("/checked/fulfilled_count").asLong()).isPositive();
+  }
+
+  /** Returns the report of a run without a violation. Empty {@code faults} selects all. */
+  private static JsonNode runChaos(Path directory, String faults, String... options)
+      throws IOException {
+    Path reportFile = directory.resolve("report.json");
+    var command =
+        new ArrayList<>(List.of("chaos", "--seed=1", "--rate=100", "--report=" + reportFile));
+    command.addAll(List.of(options));
+    if (!faults.isEmpty()) {
+      command.add("--faults=" + faults.strip().replaceAll("\\s+", ","));
+    }
+    String[] arguments = command.toArray(String[]::new);
+    var output = new StringWriter();
+    var writer = new PrintWriter(output, true);
+
+    int status = Main.createCommandLine(arguments).setOut(writer).setErr(writer).execute(arguments);
+
+    assertThat(status).as(output.toString()).isZero();
+    JsonNode report = new ObjectMapper().readTree(reportFile.toFile());
+    assertThat(report.get("violations").asLong()).isZero();
+    return report;
   }
 }

@@ -6,6 +6,7 @@ import dev.surety.harness.check.Findings;
 import dev.surety.harness.check.Verdict;
 import dev.surety.harness.cluster.ClusterClient;
 import dev.surety.harness.cluster.Directories;
+import dev.surety.harness.cluster.LocalCluster;
 import dev.surety.harness.cluster.PortRange;
 import dev.surety.harness.load.BalsaWorkload;
 import dev.surety.harness.provider.MockProviders;
@@ -125,6 +126,18 @@ public final class ChaosCommand implements Callable<Integer> {
   List<Fault> faults = List.of(Fault.values());
 
   @Option(
+      names = "--each-fault",
+      description = "Goes on past --duration until each fault has been injected.")
+  boolean injectsEachFault;
+
+  @Option(
+      names = "--archive",
+      paramLabel = "URL",
+      description =
+          "An unused directory or s3://BUCKET/PREFIX for the archive, or none. Default: a directory of the run.")
+  @Nullable String archiveUrl;
+
+  @Option(
       names = "--data",
       paramLabel = "DIR",
       description = "Where to create the run's directory. Default: ${DEFAULT-VALUE}.")
@@ -152,7 +165,7 @@ public final class ChaosCommand implements Callable<Integer> {
   @Nullable ExistingCluster existing;
 
   @Override
-  public Integer call() throws IOException, InterruptedException {
+  public Integer call() throws IOException {
     ChaosRun.Options options = createOptions();
     PrintWriter output = spec.commandLine().getOut();
     Path directory =
@@ -182,6 +195,10 @@ public final class ChaosCommand implements Callable<Integer> {
           spec.commandLine(),
           "--rate times --duration: expected at most " + MAX_EVENT_COUNT + " events");
     }
+    if (existing != null && archiveUrl != null) {
+      throw new ParameterException(
+          spec.commandLine(), "omit --archive: a run does not configure the cluster of --nodes");
+    }
     if (reportFile != null && !Files.isDirectory(reportFile.toAbsolutePath().resolveSibling("."))) {
       throw new ParameterException(
           spec.commandLine(), "--report: the directory of " + reportFile + " does not exist");
@@ -195,14 +212,16 @@ public final class ChaosCommand implements Callable<Integer> {
   }
 
   private boolean runAndReport(ChaosRun.Options options, Path directory, Timeline timeline)
-      throws IOException, InterruptedException {
+      throws IOException {
     var findings = new Findings();
     try (ChaosTarget target = createTarget(options, directory, timeline, findings)) {
       target.start();
       Map<Fault, String> unavailable = target.getUnavailableFaults();
       var schedule =
           new FaultSchedule(
-              seed, faults.stream().filter(it -> !unavailable.containsKey(it)).toList());
+              seed,
+              faults.stream().filter(it -> !unavailable.containsKey(it)).toList(),
+              injectsEachFault);
       timeline.record("the load starts; unavailable faults: " + unavailable.keySet());
       Verdict verdict =
           new ChaosRun(options, timeline, findings).execute(target, schedule, directory);
@@ -227,7 +246,8 @@ public final class ChaosCommand implements Callable<Integer> {
       throws IOException {
     if (existing == null) {
       PortRange ports = basePort == null ? PortRange.findFreeRange() : new PortRange(basePort);
-      return new LocalTarget(options, directory, ports, timeline, findings);
+      String url = LocalCluster.resolveArchiveUrl(archiveUrl, directory);
+      return new LocalTarget(options, faults, url, directory, ports, timeline, findings);
     }
     String token = Files.readString(existing.tokenFile).strip().lines().findFirst().orElse("");
     return new ExistingTarget(

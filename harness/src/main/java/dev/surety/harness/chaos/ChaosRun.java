@@ -8,8 +8,7 @@ import dev.surety.harness.check.Verdict;
 import dev.surety.harness.check.Violation.Kind;
 import dev.surety.harness.cluster.ClusterException;
 import dev.surety.harness.cluster.Waits;
-import dev.surety.harness.load.LoadGenerator;
-import dev.surety.harness.load.LoadRun;
+import dev.surety.harness.load.AppendHistory;
 import dev.surety.harness.provider.Behavior.Ending;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -20,10 +19,6 @@ final class ChaosRun {
   private static final double AMBIGUOUS_SHARE = 0.03;
   private static final double DECLINED_SHARE = 0.02;
   private static final Duration WARM_UP = Duration.ofSeconds(2);
-  private static final Duration ACKNOWLEDGEMENT_TIMEOUT = Duration.ofMinutes(2);
-
-  /** The load goes on until the last fault is removed, for at most this much longer. */
-  private static final Duration MAX_OVERRUN = Duration.ofSeconds(40);
 
   /** The load after the recovery, which the limit on expiries applies to in every run. */
   private static final Duration RECOVERED_LOAD_DURATION = Duration.ofSeconds(15);
@@ -46,8 +41,7 @@ final class ChaosRun {
     this.findings = findings;
   }
 
-  Verdict execute(ChaosTarget target, FaultSchedule schedule, Path directory)
-      throws IOException, InterruptedException {
+  Verdict execute(ChaosTarget target, FaultSchedule schedule, Path directory) throws IOException {
     for (String provider : options.providers().listNames()) {
       target
           .getMocks()
@@ -70,17 +64,17 @@ final class ChaosRun {
                     !ChaosWorkload.hasShortTtls(stream)
                         && !outages.affectsObligation(provider, recordedAtMs));
     try (SendLog sendLog = new SendLog(directory.resolve("sent-events.log"))) {
-      try (LoadGenerator generator = new LoadGenerator(target.getClient());
-          ReadProbes probes = new ReadProbes(target.getClient(), streamPrefix, sendLog, findings)) {
+      var appends = new AppendHistory(sendLog, findings);
+      try (var clients = new Clients(options, streamPrefix, appends, findings)) {
+        clients.startClients(target.getClient());
         try {
-          runLoad(target, schedule, generator, streamPrefix);
+          runLoad(target, schedule, clients);
           checkOptions = checkOptions.withClockTolerance(target.measureClockLag());
         } catch (ClusterException e) {
           findings.report(Kind.NO_RECOVERY, String.valueOf(e.getMessage()));
           timeline.record(String.valueOf(e.getMessage()));
         }
-        generator.getRuns().forEach(load -> recordLoad(load, sendLog));
-        probes.finishProbes();
+        clients.finishClients();
       } catch (ClusterException e) {
         findings.report(Kind.UNREADABLE_STREAM, String.valueOf(e.getMessage()));
       }
@@ -93,32 +87,16 @@ final class ChaosRun {
   }
 
   /** Throws ClusterException if the cluster does not recover from a fault. */
-  private void runLoad(
-      ChaosTarget target, FaultSchedule schedule, LoadGenerator generator, String streamPrefix)
+  private void runLoad(ChaosTarget target, FaultSchedule schedule, Clients clients)
       throws IOException {
-    var workload = new ChaosWorkload(options.seed(), streamPrefix, options.providers());
-    LoadRun load =
-        generator.startRun(
-            workload, options.eventsPerSecond(), options.duration().plus(MAX_OVERRUN));
     Waits.sleep(WARM_UP);
-    target.injectFaults(schedule, options.duration(), generator, streamPrefix);
-    load.stop();
+    target.injectFaults(schedule, options.duration(), clients);
+    clients.stopLoad();
     timeline.record("the faults have stopped");
     target.waitForRecovery();
     schedule.getOutages().endOutage(Fault.Track.NODES, System.currentTimeMillis());
     timeline.record("the load continues without faults");
-    generator.startRun(
-        index -> workload.createEvent(load.getSentCount() + index),
-        options.eventsPerSecond(),
-        RECOVERED_LOAD_DURATION);
+    clients.startLoad(RECOVERED_LOAD_DURATION);
     Waits.sleep(RECOVERED_LOAD_DURATION);
-  }
-
-  private void recordLoad(LoadRun load, SendLog sendLog) {
-    load.stop();
-    load.waitForCompletion(ACKNOWLEDGEMENT_TIMEOUT);
-    load.reportFailedAppends(findings);
-    findings.addCount("repeated_append_count", load.getRefusedCount());
-    load.writeTo(sendLog);
   }
 }

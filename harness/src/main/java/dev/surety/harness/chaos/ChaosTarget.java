@@ -1,7 +1,6 @@
 package dev.surety.harness.chaos;
 
 import dev.surety.harness.cluster.ClusterClient;
-import dev.surety.harness.load.LoadGenerator;
 import dev.surety.harness.provider.MockProviders;
 import java.io.IOException;
 import java.time.Duration;
@@ -26,9 +25,7 @@ interface ChaosTarget extends AutoCloseable {
   Map<Fault, String> getUnavailableFaults();
 
   /** Returns after {@code duration} or later, with every fault removed. */
-  void injectFaults(
-      FaultSchedule schedule, Duration duration, LoadGenerator generator, String streamPrefix)
-      throws IOException;
+  void injectFaults(FaultSchedule schedule, Duration duration, Clients clients) throws IOException;
 
   /** Throws ClusterException if the cluster does not become ready. */
   void waitForRecovery();

@@ -3,7 +3,6 @@ package dev.surety.harness.chaos;
 import static dev.surety.harness.chaos.FaultInjector.sleepBetween;
 
 import dev.surety.harness.cluster.LocalCluster;
-import dev.surety.harness.load.LoadGenerator;
 import dev.surety.harness.load.RelayWorkload;
 import dev.surety.harness.load.StreamSet;
 import dev.surety.harness.provider.StandardMocks;
@@ -18,15 +17,12 @@ final class ClientFaults implements FaultInjector {
   private static final int LARGE_EVENT_COUNT = 60;
 
   private final LocalCluster cluster;
-  private final LoadGenerator generator;
-  private final String streamPrefix;
+  private final Clients clients;
   private final Timeline timeline;
 
-  ClientFaults(
-      LocalCluster cluster, LoadGenerator generator, String streamPrefix, Timeline timeline) {
+  ClientFaults(LocalCluster cluster, Clients clients, Timeline timeline) {
     this.cluster = cluster;
-    this.generator = generator;
-    this.streamPrefix = streamPrefix;
+    this.clients = clients;
     this.timeline = timeline;
   }
 
@@ -34,8 +30,9 @@ final class ClientFaults implements FaultInjector {
   public void injectFault(Fault fault, Random random, Outages outages) throws IOException {
     if (fault == Fault.LARGE_PAYLOADS) {
       timeline.record(fault + ": " + LARGE_EVENT_COUNT + " events");
-      StreamSet streams = StreamSet.createUniform(streamPrefix + "-large", LARGE_EVENT_COUNT);
-      generator.startBurst(
+      StreamSet streams =
+          StreamSet.createUniform(clients.getStreamPrefix() + "-large", LARGE_EVENT_COUNT);
+      clients.startBurst(
           RelayWorkload.createLarge(random.nextLong(), streams, StandardMocks.PAYMENTS),
           LARGE_EVENT_COUNT);
     } else {

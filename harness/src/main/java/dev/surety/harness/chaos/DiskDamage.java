@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -17,6 +18,8 @@ import java.util.stream.Stream;
 public final class DiskDamage {
   private static final int MAX_TORN_BYTES = 64 << 10;
   private static final int MAX_CORRUPT_BYTES = 512;
+  private static final String MARKER = "raft/marker";
+  private static final String MARKER_INODE = "marker-inode";
   private static final String LOG_SEGMENTS = ".*\\.wal";
   private static final String SET_ASIDE_FILES = ".*(damaged|\\.corrupt).*";
 
@@ -103,6 +106,19 @@ public final class DiskDamage {
   static void copyDirectory(Path source, Path destination) {
     Directories.deleteRecursively(destination);
     Commands.run("cp", "-pR", source.toString(), destination.toString());
+  }
+
+  /** An image of a device keeps the inode and birth time of the marker, which a copy does not. */
+  static void createImage(Path dataDirectory, Path image) throws IOException {
+    copyDirectory(dataDirectory, image);
+    Files.createLink(image.resolve(MARKER_INODE), dataDirectory.resolve(MARKER));
+  }
+
+  /** The node empties a shared marker when it renews it, so the inode gets its content back. */
+  static void loadImage(Path dataDirectory, Path image) throws IOException {
+    Files.write(image.resolve(MARKER_INODE), Files.readAllBytes(image.resolve(MARKER)));
+    Files.move(image.resolve(MARKER_INODE), image.resolve(MARKER), StandardCopyOption.ATOMIC_MOVE);
+    replaceDirectory(dataDirectory, image);
   }
 
   static void replaceDirectory(Path directory, Path replacement) throws IOException {

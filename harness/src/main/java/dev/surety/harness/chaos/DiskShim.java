@@ -10,6 +10,7 @@ import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.function.IntFunction;
 
 /** Makes a running node's disk slow, full or unreadable, through the library disk_faults.c. */
 public final class DiskShim {
@@ -28,16 +29,25 @@ public final class DiskShim {
    * @throws dev.surety.harness.cluster.ClusterException if there is no working gcc
    */
   public DiskShim(Path runDirectory, LocalCluster cluster) throws IOException {
-    directory = Files.createDirectories(runDirectory.resolve("disk-shim"));
-    PreloadLibrary.installLibrary("disk_faults", directory, cluster);
+    this(runDirectory.resolve("disk-shim"), cluster, "DISK", cluster::getDataDirectory);
+  }
+
+  /**
+   * @param name distinguishes the environment variables of this copy of the library
+   * @param faultyDirectories by node index
+   */
+  DiskShim(Path directory, LocalCluster cluster, String name, IntFunction<Path> faultyDirectories)
+      throws IOException {
+    this.directory = Files.createDirectories(directory);
+    PreloadLibrary.installLibrary("disk_faults", directory, cluster, "-DNAME=\"" + name + "\"");
     for (int index = 0; index < cluster.getNodes().size(); index++) {
       clearFault(index);
       cluster
           .getNodes()
           .get(index)
           .getSpec()
-          .setEnvironment("DISK_FAULT_CONTROL", getControlFile(index).toString())
-          .setEnvironment("DISK_FAULT_DIRECTORY", cluster.getDataDirectory(index).toString());
+          .setEnvironment(name + "_FAULT_CONTROL", getControlFile(index).toString())
+          .setEnvironment(name + "_FAULT_DIRECTORY", faultyDirectories.apply(index).toString());
     }
   }
 

@@ -2,7 +2,6 @@ package dev.surety.harness.chaos;
 
 import dev.surety.harness.check.ClockOffsets;
 import dev.surety.harness.cluster.ClusterClient;
-import dev.surety.harness.load.LoadGenerator;
 import dev.surety.harness.provider.MockProviders;
 import java.io.IOException;
 import java.time.Duration;
@@ -51,8 +50,7 @@ record ExistingTarget(
   }
 
   @Override
-  public void injectFaults(
-      FaultSchedule schedule, Duration duration, LoadGenerator generator, String streamPrefix)
+  public void injectFaults(FaultSchedule schedule, Duration duration, Clients clients)
       throws IOException {
     // The faults that others inject are unknown, and any of them may be an outage.
     schedule.getOutages().startOutage(Fault.Track.NODES, System.currentTimeMillis());

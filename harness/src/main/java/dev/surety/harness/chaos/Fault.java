@@ -1,6 +1,7 @@
 package dev.surety.harness.chaos;
 
 import com.fasterxml.jackson.annotation.JsonValue;
+import java.util.EnumSet;
 import java.util.Locale;
 
 /** The faults of a run. Those of one track take turns, and the tracks run at the same time. */
@@ -32,6 +33,17 @@ enum Fault {
   LEADER_CHURN(Track.NODES),
   STUTTER_NODE(Track.NODES),
   REPLACEMENT_DIES(Track.NODES),
+  LOSE_ALL_DISKS(Track.NODES),
+  INTERRUPTED_RESTORE(Track.NODES),
+  RESTORE_ON_OTHER_NODES(Track.NODES),
+  RESTORE_BESIDE_OLD_CLUSTER(Track.NODES),
+  OLD_IMAGES(Track.NODES),
+  RECENT_IMAGES(Track.NODES),
+  REBOOT_ALL_NODES(Track.NODES),
+  REENABLE_ARCHIVE(Track.NODES),
+  SLOW_ARCHIVE(Track.ARCHIVE),
+  FAILING_ARCHIVE(Track.ARCHIVE),
+  HUNG_ARCHIVE(Track.ARCHIVE),
   EVICT(Track.WORKERS),
   DEPLOY(Track.WORKERS),
   ROLLING_DEPLOY(Track.WORKERS),
@@ -49,6 +61,7 @@ enum Fault {
 
   enum Track {
     NODES,
+    ARCHIVE,
     WORKERS,
     PROVIDERS,
     CLIENTS
@@ -58,6 +71,11 @@ enum Fault {
 
   Fault(Track track) {
     this.track = track;
+  }
+
+  /** Returns whether the fault is one of {@link DisasterFaults}. */
+  boolean isDisaster() {
+    return EnumSet.range(LOSE_ALL_DISKS, REENABLE_ARCHIVE).contains(this);
   }
 
   @JsonValue

@@ -23,12 +23,18 @@ import java.util.concurrent.Executors;
 final class FaultSchedule {
   private final long seed;
   private final List<Fault> faults;
+  private final boolean injectsEachFault;
   private final Outages outages = new Outages();
   private final Map<Fault, Integer> injectionCounts = new ConcurrentSkipListMap<>();
+  private volatile boolean hasFailed;
 
-  FaultSchedule(long seed, List<Fault> faults) {
+  /**
+   * @param injectsEachFault whether the tracks go on past the duration until each fault has run
+   */
+  FaultSchedule(long seed, List<Fault> faults, boolean injectsEachFault) {
     this.seed = seed;
     this.faults = faults;
+    this.injectsEachFault = injectsEachFault;
   }
 
   /** Starts faults for {@code duration}, and returns when the last one has been removed. */
@@ -59,7 +65,7 @@ final class FaultSchedule {
   private void runTrack(Fault.Track track, FaultInjector injector, long deadlineNanos) {
     Random random = new Random(Digests.combine(seed, Digests.hashText(track.name())));
     List<Fault> round = new ArrayList<>(faults.stream().filter(it -> it.track == track).toList());
-    for (int index = 0; !round.isEmpty() && System.nanoTime() - deadlineNanos < 0; index++) {
+    for (int index = 0; !round.isEmpty() && !isFinished(deadlineNanos); index++) {
       if (index % round.size() == 0) {
         Collections.shuffle(round, random);
       }
@@ -67,9 +73,19 @@ final class FaultSchedule {
       try {
         injector.injectFault(fault, new Random(random.nextLong()), outages);
       } catch (IOException e) {
+        hasFailed = true;
         throw new UncheckedIOException(fault + ": " + e.getMessage(), e);
+      } catch (RuntimeException e) {
+        hasFailed = true;
+        throw e;
       }
       injectionCounts.merge(fault, 1, Integer::sum);
     }
+  }
+
+  private boolean isFinished(long deadlineNanos) {
+    return hasFailed
+        || (System.nanoTime() - deadlineNanos >= 0
+            && (!injectsEachFault || injectionCounts.keySet().containsAll(faults)));
   }
 }

@@ -8,19 +8,30 @@ import dev.surety.harness.cluster.ClusterOptions;
 import dev.surety.harness.cluster.LocalCluster;
 import dev.surety.harness.cluster.ManagedProcess;
 import dev.surety.harness.cluster.PortRange;
-import dev.surety.harness.load.LoadGenerator;
 import dev.surety.harness.provider.MockProviders;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Three nodes, two workers and the mocks as child processes, with every kind of fault. */
 final class LocalTarget implements ChaosTarget {
+  /**
+   * After a restore or a reboot nothing proves that a sender is dead, so obligations in doubt wait
+   * this long. The default of 10 minutes exceeds the settle timeout.
+   */
+  private static final String MAX_SENDER_PAUSE = "30s";
+
   private final ChaosRun.Options options;
+  private final @Nullable String archiveUrl;
+  private final @Nullable DiskShim archiveShim;
   private final Timeline timeline;
   private final Findings findings;
   private final LocalCluster cluster;
@@ -33,12 +44,15 @@ final class LocalTarget implements ChaosTarget {
   /** Starts no process. */
   LocalTarget(
       ChaosRun.Options options,
+      List<Fault> faults,
+      @Nullable String archiveUrl,
       Path directory,
       PortRange ports,
       Timeline timeline,
       Findings findings)
       throws IOException {
     this.options = options;
+    this.archiveUrl = archiveUrl;
     this.timeline = timeline;
     this.findings = findings;
     cluster = new LocalCluster(ClusterOptions.of(directory, ports, null));
@@ -56,13 +70,34 @@ final class LocalTarget implements ChaosTarget {
       unavailableFaults.put(Fault.LARGE_PAYLOADS, "the vendors take no payload of this size");
     }
     links = new PeerLinks(cluster);
-    nodeFaults = new NodeFaults(cluster, links, installDiskShim(), timeline, findings);
+    DiskShim diskShim =
+        installShim(
+            "DISK", cluster::getDataDirectory, Fault.SLOW_DISK, Fault.FULL_DISK, Fault.READ_ERROR);
+    nodeFaults = new NodeFaults(cluster, links, diskShim, timeline, findings);
+    archiveShim = installArchiveShim();
+    RestoreProcedure.createWitnessDirectories(cluster);
+    if (archiveUrl == null) {
+      Stream.of(Fault.values())
+          .filter(Fault::isDisaster)
+          .forEach(fault -> unavailableFaults.put(fault, "it needs an archive"));
+    } else if (faults.stream().anyMatch(Fault::isDisaster)) {
+      cluster
+          .getMocks()
+          .setConfigurationEditor(
+              yaml ->
+                  yaml.replaceAll(
+                      "(?m)^( +)connector: .*\\n",
+                      "$0$1max_sender_pause: " + MAX_SENDER_PAUSE + "\n"));
+    }
     workerFaults = new WorkerFaults(cluster.getWorkers(), timeline, findings);
   }
 
   @Override
   public void start() {
     cluster.start();
+    if (archiveUrl != null) {
+      cluster.enableArchive(archiveUrl, RestoreProcedure.RETENTION);
+    }
   }
 
   @Override
@@ -91,20 +126,19 @@ final class LocalTarget implements ChaosTarget {
   }
 
   @Override
-  public void injectFaults(
-      FaultSchedule schedule, Duration duration, LoadGenerator generator, String streamPrefix)
+  public void injectFaults(FaultSchedule schedule, Duration duration, Clients clients)
       throws IOException {
-    schedule.runTracks(
-        Map.of(
-            Fault.Track.NODES,
-            nodeFaults,
-            Fault.Track.WORKERS,
-            workerFaults,
-            Fault.Track.CLIENTS,
-            new ClientFaults(cluster, generator, streamPrefix, timeline),
-            Fault.Track.PROVIDERS,
-            new ProviderFaults(mocks, options.providers().listNames(), timeline)),
-        duration);
+    Map<Fault.Track, FaultInjector> injectors = new EnumMap<>(Fault.Track.class);
+    injectors.put(Fault.Track.NODES, createNodeInjector(clients));
+    injectors.put(Fault.Track.WORKERS, workerFaults);
+    injectors.put(Fault.Track.CLIENTS, new ClientFaults(cluster, clients, timeline));
+    injectors.put(
+        Fault.Track.PROVIDERS,
+        new ProviderFaults(mocks, options.providers().listNames(), timeline));
+    if (archiveShim != null) {
+      injectors.put(Fault.Track.ARCHIVE, new ArchiveFaults(archiveShim, timeline));
+    }
+    schedule.runTracks(injectors, duration);
     findings.addCount("proxied_peer_byte_count", links.getForwardedByteCount());
   }
 
@@ -127,18 +161,42 @@ final class LocalTarget implements ChaosTarget {
     links.close();
   }
 
-  private @Nullable DiskShim installDiskShim() throws IOException {
+  private FaultInjector createNodeInjector(Clients clients) {
+    if (archiveUrl == null) {
+      return nodeFaults;
+    }
+    var procedure = new RestoreProcedure(cluster, archiveUrl, clients, timeline);
+    var disasters = new DisasterFaults(cluster, nodeFaults, procedure, clients, timeline);
+    return (fault, random, outages) ->
+        (fault.isDisaster() ? disasters : nodeFaults).injectFault(fault, random, outages);
+  }
+
+  private @Nullable DiskShim installArchiveShim() throws IOException {
+    Fault[] faults = {Fault.SLOW_ARCHIVE, Fault.FAILING_ARCHIVE, Fault.HUNG_ARCHIVE};
+    if (archiveUrl == null || archiveUrl.contains("://")) {
+      Stream.of(faults).forEach(it -> unavailableFaults.put(it, "it needs an archive directory"));
+      return null;
+    }
+    Path directory = Files.createDirectories(Path.of(archiveUrl)).toRealPath();
+    return installShim("ARCHIVE", _ -> directory, faults);
+  }
+
+  /** Returns null, and marks {@code faults} as unavailable, if the library cannot be built. */
+  private @Nullable DiskShim installShim(
+      String name, IntFunction<Path> faultyDirectories, Fault... faults) throws IOException {
     String reason = "it needs Linux";
     if (System.getProperty("os.name", "").equals("Linux")) {
+      Path directory =
+          cluster.getOptions().directory().resolve(name.toLowerCase(Locale.ROOT) + "-shim");
       try {
-        return new DiskShim(cluster.getOptions().directory(), cluster);
+        return new DiskShim(directory, cluster, name, faultyDirectories);
       } catch (ClusterException e) {
         reason = String.valueOf(e.getMessage());
       }
     }
-    unavailableFaults.put(Fault.SLOW_DISK, reason);
-    unavailableFaults.put(Fault.FULL_DISK, reason);
-    unavailableFaults.put(Fault.READ_ERROR, reason);
+    for (Fault fault : faults) {
+      unavailableFaults.put(fault, reason);
+    }
     return null;
   }
 }

@@ -123,7 +123,7 @@ final class NodeFaults implements FaultInjector {
     return Readiness.findProblem(cluster.getClient(), nodeUrls, 0);
   }
 
-  private void restartCrashedNodes() {
+  void restartCrashedNodes() {
     for (ManagedProcess node : cluster.getNodes()) {
       if (node.hasCrashed()) {
         findings.report(Kind.PROCESS_CRASH, node.describeExit());
@@ -380,9 +380,14 @@ final class NodeFaults implements FaultInjector {
     timeline.record(
         forgetful.getName() + " starts; only " + witness.getName() + " has every write");
     // The two get time to elect a leader, however long the process takes to start.
-    Waits.waitUntil(RecoveryWait.TIMEOUT, () -> !forgetful.isAlive() || isLive(order.get(0)));
+    waitUntilLive(order.get(0));
     sleepBetween(6_000, 9_000, random);
     witness.start();
+  }
+
+  /** Also returns if the node has exited, and after the recovery timeout. */
+  void waitUntilLive(int index) {
+    Waits.waitUntil(RecoveryWait.TIMEOUT, () -> !getNode(index).isAlive() || isLive(index));
   }
 
   private boolean isLive(int index) {

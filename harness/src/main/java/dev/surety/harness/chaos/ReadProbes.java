@@ -1,16 +1,13 @@
 package dev.surety.harness.chaos;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.surety.harness.check.Findings;
-import dev.surety.harness.check.SendLog;
 import dev.surety.harness.check.SentEvent;
 import dev.surety.harness.check.Violation.Kind;
 import dev.surety.harness.cluster.ClusterClient;
 import dev.surety.harness.cluster.ClusterException;
 import dev.surety.harness.cluster.Waits;
-import dev.surety.harness.digest.Digests;
+import dev.surety.harness.load.AppendHistory;
 import dev.surety.harness.load.EventData;
 import dev.surety.harness.load.LoadEvent;
 import dev.surety.harness.provider.WallClock;
@@ -20,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * Appends to, reads and tails a few streams during the faults. Each writer and reader keeps to one
@@ -32,7 +30,7 @@ final class ReadProbes implements AutoCloseable {
   private static final Duration TAIL_TIMEOUT = Duration.ofMinutes(1);
 
   private final ClusterClient client;
-  private final SendLog sendLog;
+  private final AppendHistory appends;
   private final Findings findings;
   private final List<TailReader> tails = new ArrayList<>();
   private final List<Thread> probeThreads = new ArrayList<>();
@@ -40,9 +38,9 @@ final class ReadProbes implements AutoCloseable {
   private volatile boolean tailing = true;
 
   /** Starts the probes. */
-  ReadProbes(ClusterClient client, String streamPrefix, SendLog sendLog, Findings findings) {
+  ReadProbes(ClusterClient client, String streamPrefix, AppendHistory appends, Findings findings) {
     this.client = client;
-    this.sendLog = sendLog;
+    this.appends = appends;
     this.findings = findings;
     for (int index = 0; index < STREAM_COUNT; index++) {
       // The name also tests percent-encoding.
@@ -50,7 +48,7 @@ final class ReadProbes implements AutoCloseable {
       var sendCount = new AtomicLong();
       for (URI nodeUrl : client.getNodeUrls()) {
         var nodeClient = new ClusterClient(List.of(nodeUrl), client.getToken());
-        startProbe(() -> appendEvent(nodeClient, history, sendCount.getAndIncrement() / 2));
+        startProbe(() -> appendProbe(nodeClient, history, sendCount.getAndIncrement() / 2));
         startProbe(() -> readEnd(nodeUrl, history));
       }
       var tail = new TailReader(client, history);
@@ -61,11 +59,9 @@ final class ReadProbes implements AutoCloseable {
   }
 
   /** Stops the probes, compares all that they saw with the streams, and waits for the tails. */
-  void finishProbes() throws InterruptedException {
+  void finishProbes() {
     probing = false;
-    for (Thread thread : probeThreads) {
-      thread.join();
-    }
+    joinProbes();
     if (findings.toVerdict().getCount("linearizable_read_count") == 0) {
       findings.report(Kind.EMPTY_RUN, "no read was answered during the faults");
     }
@@ -82,10 +78,19 @@ final class ReadProbes implements AutoCloseable {
     }
   }
 
+  /** Ends the retries, and returns once no probe has a request in flight. */
   @Override
   public void close() {
     probing = false;
     tailing = false;
+    probeThreads.forEach(Thread::interrupt);
+    joinProbes();
+  }
+
+  private void joinProbes() {
+    while (probeThreads.stream().anyMatch(Thread::isAlive)) {
+      Waits.sleep(Duration.ofMillis(10));
+    }
   }
 
   private void startProbe(Runnable step) {
@@ -93,30 +98,25 @@ final class ReadProbes implements AutoCloseable {
         () -> {
           while (probing) {
             step.run();
-            Waits.sleep(INTERVAL);
+            LockSupport.parkNanos(INTERVAL.toNanos());
           }
         };
     probeThreads.add(Thread.ofPlatform().daemon().start(loop));
   }
 
-  private void appendEvent(ClusterClient nodeClient, ReadHistory history, long number) {
+  private void appendProbe(ClusterClient nodeClient, ReadHistory history, long number) {
     String stream = history.getStream();
     String id = "probe-" + number;
     var event = new LoadEvent(stream, EventData.RELAY_TYPE, "{\"number\":" + number + "}");
     long sentAtMicros = WallClock.getEpochMicros();
     long offset = SentEvent.UNACKNOWLEDGED;
     try {
-      JsonNode reply =
-          nodeClient.sendJson("POST", getPath(history), event.formatJson(id).getBytes(UTF_8));
-      offset = reply.path("offsets").path(0).asLong();
+      offset = AppendHistory.appendEvent(nodeClient, event, id);
       history.recordAcknowledgement(offset);
     } catch (ClusterException e) {
       reportClientError(e);
     }
-    long dataHash = Digests.hashJson(event.data().getBytes(UTF_8));
-    sendLog.record(
-        new SentEvent(
-            stream, id, event.type(), dataHash, sentAtMicros, WallClock.getEpochMicros(), offset));
+    appends.addAppend(event, id, sentAtMicros, WallClock.getEpochMicros(), offset);
   }
 
   private void readEnd(URI nodeUrl, ReadHistory history) {

@@ -42,6 +42,7 @@ public record Violation(Kind kind, String detail) {
     EMPTY_RUN,
 
     // Found by a fault run.
+    LOST_EVENT_HAD_EFFECT,
     NO_RECOVERY,
     PROCESS_CRASH,
     UNEXPECTED_REPLY

@@ -2,6 +2,7 @@ package dev.surety.harness.cluster;
 
 import static java.util.stream.Collectors.joining;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.surety.harness.provider.MockProviderServer;
@@ -11,6 +12,8 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -120,13 +123,69 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Returns once a restore from the archive at {@code url} would be exact. */
   public void enableArchive(String url) {
-    String body = JsonNodeFactory.instance.objectNode().put("url", url).toString();
-    client.sendJson("PUT", "/v1/archive", body.getBytes(StandardCharsets.UTF_8));
+    enableArchive(JsonNodeFactory.instance.objectNode().put("url", url));
+  }
+
+  public void enableArchive(String url, Duration retention) {
+    ObjectNode settings = JsonNodeFactory.instance.objectNode().put("url", url);
+    enableArchive(settings.put("retention_seconds", retention.toSeconds()));
+  }
+
+  private void enableArchive(ObjectNode settings) {
+    client.sendJson("PUT", "/v1/archive", settings.toString().getBytes(StandardCharsets.UTF_8));
     if (!Waits.waitUntil(
         START_TIMEOUT, () -> client.getJson("/v1/archive").hasNonNull("exact_from"))) {
       throw new ClusterException(
           "The archive is not active after %d s: %s"
               .formatted(START_TIMEOUT.toSeconds(), client.getJson("/v1/archive").path("errors")));
+    }
+  }
+
+  /**
+   * Returns the URL that an {@code --archive} option selects, or null for "none".
+   *
+   * @param option null selects a directory inside {@code clusterDirectory}
+   */
+  public static @Nullable String resolveArchiveUrl(@Nullable String option, Path clusterDirectory) {
+    if (option == null) {
+      return resolveUrl(clusterDirectory.resolve("archive").toString());
+    }
+    return option.equals("none") ? null : resolveUrl(option);
+  }
+
+  static String resolveUrl(String url) {
+    return url.contains("://") ? url : Path.of(url).toAbsolutePath().normalize().toString();
+  }
+
+  /** Kills every node, and starts it on an empty directory with --restore-from, which it keeps. */
+  public void startRestore(String url) {
+    ManagedProcess.killAll(nodes);
+    for (int index = 0; index < nodes.size(); index++) {
+      Directories.deleteRecursively(getDataDirectory(index));
+      nodes.get(index).getSpec().setOption("--restore-from", url);
+    }
+    nodes.forEach(ManagedProcess::start);
+  }
+
+  /** Returns the earliest time at which the last restore found a partition's archive to end. */
+  public Instant getArchiveEndTime() {
+    return client
+        .getJson("/v1/archive")
+        .at("/restore/groups")
+        .valueStream()
+        .filter(group -> !group.path("group").asText().equals("metadata"))
+        .map(group -> Instant.parse(group.path("ends_at").asText()))
+        .min(Comparator.naturalOrder())
+        .orElseThrow(() -> new ClusterException("The cluster was not restored from an archive"));
+  }
+
+  /** Declares the archive of a restored cluster complete, and resumes every provider. */
+  public void confirmRestore() {
+    String declaration = "{\"declaration\":\"archive_complete\"}";
+    client.sendJson("POST", "/v1/recovery/confirm", declaration.getBytes(StandardCharsets.UTF_8));
+    for (JsonNode provider : client.getJson("/v1/providers").path("providers")) {
+      String path = "/v1/providers/" + provider.path("name").asText() + "/resume";
+      client.sendJson("POST", path, new byte[0]);
     }
   }
 

@@ -173,14 +173,19 @@ public final class ManagedProcess {
   }
 
   /** Returns the path and the end of the log. */
-  public synchronized String describeLog() {
+  public String describeLog() {
+    List<String> lines = readLogTail().lines().toList();
+    int firstIndex = Math.max(0, lines.size() - LOG_TAIL_LINE_COUNT);
+    return logFile + "\n" + String.join("\n", lines.subList(firstIndex, lines.size())).indent(2);
+  }
+
+  /** Returns the last 64 KiB of the log since the last start, or why it is unreadable. */
+  public synchronized String readLogTail() {
     try (var input = Files.newInputStream(logFile)) {
       input.skipNBytes(Math.max(logStartBytes, Files.size(logFile) - 65_536));
-      List<String> lines = new String(input.readAllBytes(), UTF_8).lines().toList();
-      int firstIndex = Math.max(0, lines.size() - LOG_TAIL_LINE_COUNT);
-      return logFile + "\n" + String.join("\n", lines.subList(firstIndex, lines.size())).indent(2);
+      return new String(input.readAllBytes(), UTF_8);
     } catch (IOException e) {
-      return logFile + " (unreadable: " + e.getMessage() + ")";
+      return "unreadable: " + e.getMessage();
     }
   }
 

@@ -3,6 +3,7 @@ package dev.surety.harness.cluster;
 import dev.surety.harness.provider.MockProviders;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.function.UnaryOperator;
 
@@ -35,6 +36,11 @@ public final class MockProcess {
 
   public URI getUrl() {
     return URI.create("http://" + PortRange.HOST + ":" + ports.getProviderPort());
+  }
+
+  /** Returns the nodes' {@code --config}, which exists once the cluster has started. */
+  public Path getConfigFile() {
+    return directory.getMockConfigFile();
   }
 
   public ManagedProcess getProcess() {

@@ -1,5 +1,6 @@
-// An LD_PRELOAD library that makes the files under $DISK_FAULT_DIRECTORY slow, full or unreadable.
-// $DISK_FAULT_CONTROL names a shared file that holds one `struct faults`.
+// An LD_PRELOAD library that makes the files under $NAME_FAULT_DIRECTORY slow, full or unreadable.
+// $NAME_FAULT_CONTROL names a shared file that holds one `struct faults`. NAME is a macro, so that a
+// process can load one copy for each directory.
 #define _GNU_SOURCE
 #undef _FORTIFY_SOURCE
 #include <dlfcn.h>
@@ -30,12 +31,12 @@ static const char *directory;
 static _Atomic int64_t released_bytes;
 
 __attribute__((constructor)) static void map_control_file(void) {
-  const char *path = getenv("DISK_FAULT_CONTROL");
-  directory = getenv("DISK_FAULT_DIRECTORY");
+  const char *path = getenv(NAME "_FAULT_CONTROL");
+  directory = getenv(NAME "_FAULT_DIRECTORY");
   int fd = path && directory ? open(path, O_RDONLY) : -1;
   void *mapping = fd < 0 ? MAP_FAILED : mmap(NULL, sizeof no_fault, PROT_READ, MAP_SHARED, fd, 0);
   if (mapping == MAP_FAILED) {
-    perror("disk_faults: cannot map DISK_FAULT_CONTROL");
+    perror("disk_faults: cannot map " NAME "_FAULT_CONTROL");
     _exit(1);
   }
   control = mapping;
@@ -64,8 +65,13 @@ static int get_read_error(int fd) {
   return inode && fstat(fd, &file) == 0 && file.st_ino == inode && is_affected(fd) ? EIO : 0;
 }
 
+// Reads the delay again every 100 ms, so that a hang ends with its fault.
 static int delay_sync(int fd) {
-  if (control->sync_delay_ms && is_affected(fd)) usleep(control->sync_delay_ms * 1000);
+  if (control->sync_delay_ms && is_affected(fd)) {
+    for (int64_t slept_ms = 0, rest_ms; (rest_ms = control->sync_delay_ms - slept_ms) > 0; slept_ms += 100) {
+      usleep((rest_ms < 100 ? rest_ms : 100) * 1000);
+    }
+  }
   return get_write_error(fd);
 }
 

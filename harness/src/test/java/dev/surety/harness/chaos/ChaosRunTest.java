@@ -10,7 +10,6 @@ import dev.surety.harness.check.Violation.Kind;
 import dev.surety.harness.cluster.ClusterClient;
 import dev.surety.harness.cluster.ClusterException;
 import dev.surety.harness.cluster.FakeNode;
-import dev.surety.harness.load.LoadGenerator;
 import dev.surety.harness.provider.MockProviderServer;
 import dev.surety.harness.provider.MockProviders;
 import dev.surety.harness.provider.StandardMocks;
@@ -60,7 +59,7 @@ class ChaosRunTest {
 
       Verdict verdict =
           new ChaosRun(options, timeline, new Findings())
-              .execute(target, new FaultSchedule(1, List.of()), directory);
+              .execute(target, new FaultSchedule(1, List.of(), false), directory);
 
       assertThat(verdict.violationCounts())
           .containsKeys(Kind.NO_RECOVERY, Kind.LOST_EVENT, Kind.TOO_MANY_EXPIRED);
@@ -100,7 +99,7 @@ class ChaosRunTest {
 
   @Test
   void faultThatCouldNotBeInjectedIsNotCounted() {
-    var schedule = new FaultSchedule(1, List.of(Fault.READ_ERROR));
+    var schedule = new FaultSchedule(1, List.of(Fault.READ_ERROR), false);
     FaultInjector injector =
         (_, _, _) -> {
           throw new ClusterException("no table file");
@@ -145,8 +144,7 @@ class ChaosRunTest {
     }
 
     @Override
-    public void injectFaults(
-        FaultSchedule schedule, Duration duration, LoadGenerator generator, String streamPrefix) {}
+    public void injectFaults(FaultSchedule schedule, Duration duration, Clients clients) {}
 
     @Override
     public void waitForRecovery() {

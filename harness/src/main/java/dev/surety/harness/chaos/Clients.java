@@ -1,0 +1,134 @@
+package dev.surety.harness.chaos;
+
+import dev.surety.harness.check.Findings;
+import dev.surety.harness.check.Violation.Kind;
+import dev.surety.harness.cluster.ClusterClient;
+import dev.surety.harness.load.AppendHistory;
+import dev.surety.harness.load.LoadGenerator;
+import dev.surety.harness.load.LoadRun;
+import dev.surety.harness.load.Workload;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/** The load and the probes of a run. They stop for a restore, and then use the restored cluster. */
+final class Clients implements AutoCloseable {
+  private static final Duration ACKNOWLEDGEMENT_TIMEOUT = Duration.ofMinutes(2);
+
+  /** The load goes on until the last fault is removed, for at most this much longer. */
+  private static final Duration MAX_OVERRUN = Duration.ofSeconds(40);
+
+  private final ChaosRun.Options options;
+  private final String streamPrefix;
+  private final AppendHistory appends;
+  private final Findings findings;
+  private final Workload workload;
+  private @Nullable LoadGenerator generator;
+  private @Nullable LoadRun load;
+  private @Nullable ReadProbes probes;
+  private int nextEventIndex;
+  private int historyCount;
+
+  Clients(ChaosRun.Options options, String streamPrefix, AppendHistory appends, Findings findings) {
+    this.options = options;
+    this.streamPrefix = streamPrefix;
+    this.appends = appends;
+    this.findings = findings;
+    workload = new ChaosWorkload(options.seed(), streamPrefix, options.providers());
+  }
+
+  String getStreamPrefix() {
+    return streamPrefix;
+  }
+
+  AppendHistory getAppends() {
+    return appends;
+  }
+
+  /** Reads need not agree across a restore, so the probes take new streams. */
+  synchronized void startClients(ClusterClient client) {
+    generator = new LoadGenerator(client);
+    probes = new ReadProbes(client, streamPrefix + "/" + historyCount++, appends, findings);
+    startLoad(options.duration().plus(MAX_OVERRUN));
+  }
+
+  /** Continues the workload where it has stopped. */
+  synchronized void startLoad(Duration duration) {
+    stopLoad();
+    if (generator != null) {
+      int firstIndex = nextEventIndex;
+      load =
+          generator.startRun(
+              index -> workload.createEvent(firstIndex + index),
+              options.eventsPerSecond(),
+              duration);
+    }
+  }
+
+  /** Events that were sent are still repeated until they are acknowledged. */
+  synchronized void stopLoad() {
+    if (load != null) {
+      load.stop();
+      nextEventIndex += load.getSentCount();
+      load = null;
+    }
+  }
+
+  /** Does nothing during a restore. */
+  synchronized void startBurst(Workload burst, int eventCount) {
+    if (generator != null) {
+      generator.startBurst(burst, eventCount);
+    }
+  }
+
+  synchronized void stopProbes() {
+    if (probes != null) {
+      probes.close();
+      probes = null;
+    }
+  }
+
+  /** Waits for every acknowledgement, and compares what the probes saw with the streams. */
+  synchronized void finishClients() {
+    if (generator != null) {
+      for (LoadRun run : generator.getRuns()) {
+        run.stop();
+        run.waitForCompletion(ACKNOWLEDGEMENT_TIMEOUT);
+        run.reportFailedAppends(findings);
+      }
+      recordRuns(generator);
+    }
+    if (probes != null) {
+      probes.finishProbes();
+    }
+  }
+
+  /** Abandons the requests in flight. No request follows until {@link #startClients}. */
+  synchronized void stopClients() {
+    stopProbes();
+    if (generator != null) {
+      for (LoadRun run : generator.getRuns()) {
+        run.getRejections()
+            .forEach(
+                (index, reply) ->
+                    findings.report(Kind.UNEXPECTED_REPLY, run.getEventId(index) + ": " + reply));
+      }
+      recordRuns(generator);
+    }
+  }
+
+  @Override
+  public void close() {
+    stopClients();
+    appends.flushAppends();
+  }
+
+  private void recordRuns(LoadGenerator ending) {
+    stopLoad();
+    ending.close();
+    generator = null;
+    ending
+        .getRuns()
+        .forEach(run -> findings.addCount("repeated_append_count", run.getRefusedCount()));
+    appends.addRuns(ending.getRuns());
+  }
+}
