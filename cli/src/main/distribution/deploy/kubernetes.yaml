@@ -16,6 +16,12 @@ spec:
   maxUnavailable: 1
   selector: {matchLabels: {app: surety}}
 ---
+# The archive, which must survive the nodes' volumes. With an S3 bucket, remove this claim and its mount.
+apiVersion: v1
+kind: PersistentVolumeClaim
+metadata: {name: surety-archive}
+spec: {accessModes: [ReadWriteMany], resources: {requests: {storage: 200Gi}}}
+---
 apiVersion: apps/v1
 kind: StatefulSet
 metadata: {name: surety}
@@ -60,6 +66,8 @@ spec:
             - --token-file=/etc/surety/secrets/token
             - --tls=/etc/surety/secrets
             - --config=/etc/surety/config/providers.yaml
+            # After the loss of every data volume:
+            # - --restore-from=/mnt/surety-archive/cluster
           ports: [{name: https, containerPort: 7400}, {name: peer, containerPort: 7420}]
           startupProbe: {httpGet: {path: /health/live, port: https, scheme: HTTPS}, periodSeconds: 2, timeoutSeconds: 5, failureThreshold: 300}
           livenessProbe: {httpGet: {path: /health/live, port: https, scheme: HTTPS}, timeoutSeconds: 5, failureThreshold: 6}
@@ -69,11 +77,13 @@ spec:
           securityContext: {allowPrivilegeEscalation: false, readOnlyRootFilesystem: true, capabilities: {drop: [ALL]}}
           volumeMounts:
             - {name: data, mountPath: /var/lib/surety}
+            - {name: archive, mountPath: /mnt/surety-archive}
             - {name: witness, mountPath: /run/surety}
             - {name: secrets, mountPath: /etc/surety/secrets}
             - {name: config, mountPath: /etc/surety/config}
             - {name: tmp, mountPath: /tmp}
       volumes:
+        - {name: archive, persistentVolumeClaim: {claimName: surety-archive}}
         # The disk witness must outlive the container, but not the kernel.
         - {name: witness, emptyDir: {medium: Memory, sizeLimit: 1Mi}}
         - {name: secrets, secret: {secretName: surety}}

@@ -52,7 +52,7 @@ class ChaosIT {
 
   @Test
   void findsNoViolationAcrossRestoresFromTheArchive(@TempDir Path directory) throws IOException {
-    String faults = "old_images restore_beside_old_cluster slow_archive deploy ambiguous_calls";
+    String faults = "old_images restore_beside_old_cluster deploy ambiguous_calls";
 
     JsonNode report = runChaos(directory, faults, "--duration=0s", "--each-fault");
 

@@ -1,5 +1,6 @@
 package dev.surety.cli;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,6 +15,7 @@ import dev.surety.harness.cluster.ProcessSpec;
 import dev.surety.harness.cluster.Readiness;
 import dev.surety.harness.cluster.Waits;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.URI;
@@ -23,6 +25,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -80,6 +83,27 @@ class ClusterUpIT {
     waitForManifest(startLauncher());
     assertThat(client.getJson(EVENTS_PATH).findValuesAsText("id"))
         .containsExactly("first", "second");
+  }
+
+  @Test
+  void restoresFromItsDefaultArchiveOnAnotherNumberOfNodes() throws IOException {
+    ManagedProcess launcher = startLauncher("--nodes=1", "--workers=0");
+    JsonNode manifest = waitForManifest(launcher);
+    var client =
+        new ClusterClient(
+            List.of(URI.create(manifest.at("/nodes/0/url").asText())),
+            manifest.path("token").asText());
+    String archiveUrl = client.getJson("/v1/archive").path("url").asText();
+    appendEvent(client, "first");
+    assertThat(Waits.waitUntil(TIMEOUT, () -> hasArchivedText(Path.of(archiveUrl), "order.placed")))
+        .isTrue();
+    assertThat(launcher.terminate(TIMEOUT)).isTrue();
+    Directories.deleteRecursively(Path.of(manifest.at("/nodes/0/data_directory").asText()));
+
+    assertThat(waitForFailure(startLauncher())).contains("Add --restore-from " + archiveUrl);
+    waitForManifest(startLauncher("--nodes=2", "--workers=0", "--restore-from", archiveUrl));
+
+    assertThat(client.getJson(EVENTS_PATH).findValuesAsText("id")).containsExactly("first");
   }
 
   @Test
@@ -141,6 +165,19 @@ class ClusterUpIT {
     assertThat(launcher.waitForExit(TIMEOUT)).isTrue();
     assertThat(launcher.describeExit()).startsWith("launcher exited with status 1.");
     return launcher.describeExit();
+  }
+
+  private static boolean hasArchivedText(Path archiveDirectory, String text) {
+    try (Stream<Path> paths = Files.walk(archiveDirectory.resolve("000001/log"))) {
+      for (Path file : paths.filter(Files::isRegularFile).toList()) {
+        if (Files.readString(file, ISO_8859_1).contains(text)) {
+          return true;
+        }
+      }
+      return false;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private static long appendEvent(ClusterClient client, String id) {

@@ -25,6 +25,7 @@ class HarnessIT {
     assertThat(report.required("violations").asLong()).isZero();
     assertThat(report.at("/checked/acknowledged_event_count").asLong()).isEqualTo(30 * 417);
     assertThat(report.at("/checked/fulfilled_count").asLong()).isGreaterThan(5000);
+    assertThat(report.at("/checked/repeated_after_restore_count").asLong()).isPositive();
     assertThat(report.at("/checked/open_count").asLong()).isZero();
   }
 

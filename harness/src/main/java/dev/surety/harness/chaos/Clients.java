@@ -1,7 +1,6 @@
 package dev.surety.harness.chaos;
 
 import dev.surety.harness.check.Findings;
-import dev.surety.harness.check.Violation.Kind;
 import dev.surety.harness.cluster.ClusterClient;
 import dev.surety.harness.load.AppendHistory;
 import dev.surety.harness.load.LoadGenerator;
@@ -106,12 +105,7 @@ final class Clients implements AutoCloseable {
   synchronized void stopClients() {
     stopProbes();
     if (generator != null) {
-      for (LoadRun run : generator.getRuns()) {
-        run.getRejections()
-            .forEach(
-                (index, reply) ->
-                    findings.report(Kind.UNEXPECTED_REPLY, run.getEventId(index) + ": " + reply));
-      }
+      generator.getRuns().forEach(run -> run.reportRejections(findings));
       recordRuns(generator);
     }
   }

@@ -23,11 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Three nodes, two workers and the mocks as child processes, with every kind of fault. */
 final class LocalTarget implements ChaosTarget {
-  /**
-   * After a restore or a reboot nothing proves that a sender is dead, so obligations in doubt wait
-   * this long. The default of 10 minutes exceeds the settle timeout.
-   */
-  private static final String MAX_SENDER_PAUSE = "30s";
+  /** Above every pause of a node. The default of 10 minutes exceeds the settle timeout. */
+  private static final Duration MAX_SENDER_PAUSE = Duration.ofSeconds(30);
 
   private final ChaosRun.Options options;
   private final @Nullable String archiveUrl;
@@ -81,13 +78,7 @@ final class LocalTarget implements ChaosTarget {
           .filter(Fault::isDisaster)
           .forEach(fault -> unavailableFaults.put(fault, "it needs an archive"));
     } else if (faults.stream().anyMatch(Fault::isDisaster)) {
-      cluster
-          .getMocks()
-          .setConfigurationEditor(
-              yaml ->
-                  yaml.replaceAll(
-                      "(?m)^( +)connector: .*\\n",
-                      "$0$1max_sender_pause: " + MAX_SENDER_PAUSE + "\n"));
+      cluster.getMocks().setMaxSenderPause(MAX_SENDER_PAUSE);
     }
     workerFaults = new WorkerFaults(cluster.getWorkers(), timeline, findings);
   }

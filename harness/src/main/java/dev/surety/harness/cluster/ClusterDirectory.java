@@ -8,6 +8,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.security.SecureRandom;
 import java.util.HexFormat;
+import java.util.stream.IntStream;
 
 /** The files of a local cluster: a lock, the token, cluster.json, logs and the nodes' data. */
 final class ClusterDirectory implements AutoCloseable {
@@ -65,10 +66,15 @@ final class ClusterDirectory implements AutoCloseable {
     return Files.readString(getTokenFile()).strip();
   }
 
-  /** Refuses a node count other than that of the first run, which fixed the membership. */
+  boolean hasNodeData() {
+    return IntStream.range(0, PortRange.MAX_NODE_COUNT)
+        .anyMatch(index -> Files.exists(getDataDirectory(LocalCluster.getNodeId(index))));
+  }
+
+  /** Refuses a node count other than that of the run that created the nodes' data. */
   void requireNodeCount(int nodeCount) throws IOException {
     Path countFile = root.resolve("node-count");
-    if (!Files.exists(countFile)) {
+    if (!Files.exists(countFile) || !hasNodeData()) {
       writePrivateFile(countFile, Integer.toString(nodeCount));
     }
     String expectedCount = Files.readString(countFile).strip();

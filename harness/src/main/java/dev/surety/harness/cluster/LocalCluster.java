@@ -85,6 +85,11 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Starts every process that is not running, waits until ready, and writes cluster.json. */
   public void start() {
+    start(null);
+  }
+
+  /** Also enables the archive at {@code archiveUrl}, unless it is null, before cluster.json. */
+  public void start(@Nullable String archiveUrl) {
     Runtime.getRuntime().addShutdownHook(new Thread(this::close, "cluster-shutdown"));
     try {
       for (int index = 0; index < nodes.size(); index++) {
@@ -99,6 +104,9 @@ public final class LocalCluster implements AutoCloseable {
       }
       getProcesses().stream().filter(it -> !it.isAlive()).forEach(ManagedProcess::start);
       waitUntilReady();
+      if (archiveUrl != null) {
+        enableArchive(archiveUrl);
+      }
       directory.writePrivateFile(directory.getManifestFile(), buildManifest().toPrettyString());
     } catch (IOException e) {
       close();
@@ -187,6 +195,10 @@ public final class LocalCluster implements AutoCloseable {
       String path = "/v1/providers/" + provider.path("name").asText() + "/resume";
       client.sendJson("POST", path, new byte[0]);
     }
+  }
+
+  boolean hasNodeData() {
+    return directory.hasNodeData();
   }
 
   public ClusterOptions getOptions() {

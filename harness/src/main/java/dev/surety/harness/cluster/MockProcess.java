@@ -6,6 +6,7 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** The mock providers of a local cluster, and the configuration file that points to them. */
 public final class MockProcess {
@@ -19,6 +20,7 @@ public final class MockProcess {
   private final ManagedProcess process;
   private final MockProviders providers;
   private boolean tls;
+  private @Nullable Duration maxSenderPause;
   private boolean omitsReplyDeclarations;
   private UnaryOperator<String> configurationEditor = UnaryOperator.identity();
 
@@ -67,6 +69,14 @@ public final class MockProcess {
     configurationEditor = editor;
   }
 
+  /**
+   * Shortens how long a doubt waits after a restore or a reboot, when nothing proves that its
+   * sender is dead. Call it before the cluster starts.
+   */
+  public void setMaxSenderPause(Duration pause) {
+    maxSenderPause = pause;
+  }
+
   /** Leaves out the keys that releases up to 0.3.0 refuse. Call it before the cluster starts. */
   public void omitReplyDeclarations() {
     omitsReplyDeclarations = true;
@@ -82,6 +92,10 @@ public final class MockProcess {
     String yaml = configurationEditor.apply(providers.getConfigurationYaml());
     if (omitsReplyDeclarations) {
       yaml = yaml.replaceAll("(?m)^ +(success|lookup_retention): .*\\n", "");
+    }
+    if (maxSenderPause != null) {
+      String line = "max_sender_pause: " + maxSenderPause.toMillis() + "ms\n";
+      yaml = yaml.replaceAll("(?m)^( +)connector: .*\\n", "$0$1" + line);
     }
     directory.writePrivateFile(directory.getMockConfigFile(), yaml);
   }

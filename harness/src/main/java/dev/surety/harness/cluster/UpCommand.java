@@ -3,6 +3,7 @@ package dev.surety.harness.cluster;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.PrintWriter;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;
@@ -61,7 +62,8 @@ public final class UpCommand implements Runnable {
   @Option(
       names = "--archive",
       paramLabel = "URL",
-      description = "Enable the archive in this directory or s3://BUCKET/PREFIX.")
+      description =
+          "A directory or s3://BUCKET/PREFIX for the archive, or none. A new cluster uses DIR/archive.")
   @Nullable String archiveUrl;
 
   @Option(
@@ -86,16 +88,14 @@ public final class UpCommand implements Runnable {
         cluster.getNodes().forEach(node -> node.getSpec().setOption("--connectors", jar));
       }
       if (restoreUrl != null) {
-        String url = resolveUrl(restoreUrl);
+        String url = LocalCluster.resolveUrl(restoreUrl);
         cluster.getNodes().forEach(node -> node.getSpec().setOption("--restore-from", url));
       }
+      String enabledUrl = selectArchiveUrl(cluster);
       out.printf(
           "Starting %d nodes and %d workers in %s%n", nodeCount, workerCount, options.directory());
       cluster.limitCompilersOnFewCores();
-      cluster.start();
-      if (archiveUrl != null) {
-        cluster.enableArchive(resolveUrl(archiveUrl));
-      }
+      cluster.start(enabledUrl);
       for (URI nodeUrl : cluster.getClient().getNodeUrls()) {
         out.println("  Node:       " + nodeUrl);
       }
@@ -105,19 +105,28 @@ public final class UpCommand implements Runnable {
         out.println("  CA file:    " + cluster.getCaFile());
       }
       out.println("  Processes:  " + cluster.getManifestFile());
-      if (restoreUrl != null) {
-        printRestore(cluster.getClient().getJson("/v1/archive"), out);
-      }
+      printArchive(cluster.getClient().getJson("/v1/archive"), out);
       out.println("The cluster is ready. Ctrl-C stops it.");
       reportExits(cluster, out);
     }
   }
 
-  private static String resolveUrl(String url) {
-    return url.contains("://") ? url : Path.of(url).toAbsolutePath().normalize().toString();
+  /** Returns the archive to enable. An existing or restored cluster keeps its own setting. */
+  private @Nullable String selectArchiveUrl(LocalCluster cluster) {
+    if (archiveUrl == null && (restoreUrl != null || cluster.hasNodeData())) {
+      return null;
+    }
+    String url = LocalCluster.resolveArchiveUrl(archiveUrl, directory);
+    if (archiveUrl == null && url != null && Files.exists(Path.of(url))) {
+      throw new ClusterException(
+          "%s has an archive, but no node's data. Add --restore-from %s, or use another --data."
+              .formatted(directory, url));
+    }
+    return url;
   }
 
-  private static void printRestore(JsonNode archive, PrintWriter out) {
+  private static void printArchive(JsonNode archive, PrintWriter out) {
+    out.println("  Archive:    " + archive.path("url").asText("none"));
     if (archive.path("awaits_confirmation").asBoolean()) {
       for (JsonNode group : archive.at("/restore/groups")) {
         out.printf(

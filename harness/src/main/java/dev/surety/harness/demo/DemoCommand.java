@@ -4,7 +4,6 @@ import dev.surety.harness.bench.Progress;
 import dev.surety.harness.bench.Reports;
 import dev.surety.harness.bench.RunDirectory;
 import dev.surety.harness.bench.Testbed;
-import dev.surety.harness.check.CheckOptions;
 import dev.surety.harness.check.Verdict;
 import dev.surety.harness.cluster.ClusterOptions;
 import dev.surety.harness.cluster.LocalCluster;
@@ -15,6 +14,7 @@ import dev.surety.harness.load.LoadGenerator;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -27,7 +27,7 @@ import picocli.CommandLine.Spec;
     name = "demo",
     showDefaultValues = true,
     description = {
-      "Run a real cluster through evictions, a deploy and a node kill, then check every promise.",
+      "Run a real cluster through evictions, a deploy, a node kill and the loss of every disk, then check every promise.",
       "The exit status is 0 only if there is no violation."
     })
 public final class DemoCommand implements Callable<Integer> {
@@ -35,6 +35,9 @@ public final class DemoCommand implements Callable<Integer> {
   private static final int MIN_SECONDS = 10;
   private static final int MAX_EVENTS_PER_SECOND = 600;
   private static final int MAX_SECONDS = 86_400;
+
+  /** With the default, the keyless calls that the restore leaves in doubt would wait 10 minutes. */
+  private static final Duration MAX_SENDER_PAUSE = Duration.ofSeconds(10);
 
   @Spec CommandSpec command;
 
@@ -100,19 +103,23 @@ public final class DemoCommand implements Callable<Integer> {
     }
     progress.printLine("Starting 3 nodes, 2 workers and the mock providers");
     cluster.limitCompilersOnFewCores();
-    cluster.start();
+    cluster.getMocks().setMaxSenderPause(MAX_SENDER_PAUSE);
+    String archiveUrl = directory.getPath().resolve("archive").toAbsolutePath().toString();
+    cluster.start(archiveUrl);
+    progress.printLine("Archive: %s", archiveUrl);
     progress.printLine(
         "Console: %s/console (token in %s)", cluster.getNodeUrl(0), cluster.getTokenFile());
+    var generator = new LoadGenerator(cluster.getClient(), 1, CONNECTIONS_PER_NODE);
     try (var testbed =
         new Testbed(
             cluster.getClient(),
             cluster.getMocks().getProviders(),
             cluster,
-            new LoadGenerator(cluster.getClient(), 1, CONNECTIONS_PER_NODE),
+            generator,
             directory.getPath(),
             progress)) {
       new DemoScript(testbed).run(eventsPerSecond, seconds);
-      return testbed.checkPromises(CheckOptions.DEFAULT);
+      return new DemoDisaster(testbed, generator, archiveUrl).restoreAndCheck();
     }
   }
 }

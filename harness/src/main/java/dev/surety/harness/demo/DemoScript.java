@@ -58,7 +58,7 @@ final class DemoScript {
           run.getSentCount(), run.getAcknowledgedCount(), requestCount, effectCount);
       injectFault(step);
     }
-    cluster.waitUntilReady();
+    Waits.waitUntil(Duration.ofMinutes(1), () -> run.getSentCount() == run.getEventCount());
   }
 
   private void injectFault(int step) {

@@ -144,6 +144,10 @@ public final class AppendHistory {
     }
   }
 
+  public int getLostEventCount() {
+    return lostEvents.size();
+  }
+
   public String describeLoss() {
     return "the restore lost %d acknowledged appends%s"
         .formatted(

@@ -127,15 +127,20 @@ public final class LoadRun {
 
   /** Every generated event is valid, so a healthy cluster has to acknowledge it. */
   public void reportFailedAppends(Findings findings) {
-    rejections.forEach(
-        (index, reply) ->
-            findings.report(Violation.Kind.UNEXPECTED_REPLY, getEventId(index) + ": " + reply));
+    reportRejections(findings);
     if (!isComplete()) {
       findings.report(
           Violation.Kind.NO_RECOVERY,
           "%d of %d appends were never acknowledged; refusals: %s"
               .formatted(sentCount - getAcknowledgedCount(), sentCount, getRefusalCounts()));
     }
+  }
+
+  /** For a run whose cluster was destroyed, which excuses the unacknowledged events. */
+  public void reportRejections(Findings findings) {
+    rejections.forEach(
+        (index, reply) ->
+            findings.report(Violation.Kind.UNEXPECTED_REPLY, getEventId(index) + ": " + reply));
   }
 
   /** Ends the schedule. Events that were already sent are still repeated until acknowledged. */

@@ -1,0 +1,57 @@
+package dev.surety.harness.demo;
+
+import dev.surety.harness.bench.Progress;
+import dev.surety.harness.bench.Testbed;
+import dev.surety.harness.check.CheckOptions;
+import dev.surety.harness.check.Checker;
+import dev.surety.harness.check.Findings;
+import dev.surety.harness.check.SendLog;
+import dev.surety.harness.check.Verdict;
+import dev.surety.harness.cluster.ClusterClient;
+import dev.surety.harness.cluster.LocalCluster;
+import dev.surety.harness.cluster.ManagedProcess;
+import dev.surety.harness.load.AppendHistory;
+import dev.surety.harness.load.LoadGenerator;
+import java.io.IOException;
+import java.nio.file.Path;
+
+/** The demo's last fault: every disk is lost with calls in flight. Follows docs/archive.md. */
+record DemoDisaster(Testbed testbed, LoadGenerator generator, String archiveUrl) {
+  Verdict restoreAndCheck() throws IOException {
+    LocalCluster cluster = testbed.getCluster();
+    Progress progress = testbed.getProgress();
+    progress.printLine("Disaster: SIGKILL every node, and delete every data directory");
+    ManagedProcess.killAll(cluster.getNodes());
+    generator.close();
+    var findings = new Findings();
+    generator.getRuns().forEach(run -> run.reportRejections(findings));
+    Path sendLogFile = cluster.getOptions().directory().resolve("sent-events.log");
+    try (var sendLog = new SendLog(sendLogFile)) {
+      var appends = new AppendHistory(sendLog, findings);
+      appends.addRuns(generator.getRuns());
+      restoreCluster(cluster, appends, progress);
+      appends.flushAppends();
+      progress.printLine("Waiting for the last outcomes, then checking every promise");
+      Verdict verdict =
+          Checker.check(
+              cluster.getClient(), sendLog, testbed.getProviders(), CheckOptions.DEFAULT, findings);
+      testbed.requireHealthy();
+      return verdict;
+    }
+  }
+
+  private void restoreCluster(LocalCluster cluster, AppendHistory appends, Progress progress)
+      throws IOException {
+    ClusterClient client = cluster.getClient();
+    progress.printLine("Restore: start 3 empty nodes with --restore-from");
+    cluster.startRestore(archiveUrl);
+    cluster.waitUntilReady();
+    appends.findLostEvents(client::getJson, cluster.getArchiveEndTime(), Long.MAX_VALUE);
+    testbed.getProviders().readLog(0, appends::checkProviderEntry);
+    progress.printLine(
+        "  The archive lacked the last %,d acknowledged appends", appends.getLostEventCount());
+    progress.printLine("Confirm the restore, resume the providers, and repeat the recent appends");
+    cluster.confirmRestore();
+    appends.repeatAppends(client);
+  }
+}
