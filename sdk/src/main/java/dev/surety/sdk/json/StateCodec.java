@@ -28,24 +28,25 @@ public final class StateCodec {
         }
       };
 
+  private record Binding(ObjectReader reader, ObjectReader strictReader, ObjectWriter writer) {}
+
   private final Type type;
   private final JavaType javaType;
-  private final ObjectReader reader;
-  private final ObjectReader strictReader;
-  private final ObjectWriter writer;
   private final StateShape shape;
   private final boolean isLossless;
-  private final RecordCopier.@Nullable Copier copier;
+  private final @Nullable PlainCodec plainCodec;
+
+  /**
+   * Created on first use, because Jackson takes tens of milliseconds to inspect its first types.
+   */
+  private volatile @Nullable Binding binding;
 
   private StateCodec(Type type) {
     this.type = type;
     javaType = MAPPER.constructType(type);
-    reader = MAPPER.readerFor(javaType);
-    strictReader = reader.with(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
-    writer = MAPPER.writerFor(javaType);
     shape = StateShape.classifyType(javaType, MAPPER.getTypeFactory());
     isLossless = isLossless(javaType);
-    copier = isLossless ? null : RecordCopier.createCopier(type);
+    plainCodec = isLossless ? null : PlainCodecs.createCodec(type, MAPPER);
   }
 
   public static StateCodec forType(Type type) {
@@ -54,16 +55,22 @@ public final class StateCodec {
   }
 
   public byte[] encodeValue(String description, Object value) {
-    byte[] json = DataCodec.writeValue(description, selectWriter(value.getClass()), value);
-    if (!isLossless) {
-      ValueComparison.checkState(description, value, readBackValue(description, value, json));
+    byte[] json = plainCodec == null ? null : plainCodec.tryEncodeValue(value);
+    if (json == null) {
+      json = DataCodec.writeValue(description, selectWriter(value.getClass()), value);
+      if (!isLossless) {
+        ValueComparison.checkState(description, value, decodeValue(description, json));
+      }
     }
     return json;
   }
 
   public Object decodeValue(String description, byte[] json) {
+    Object value = tryDecodePlainValue(json);
     try {
-      return DataCodec.requireValue(description, reader.readValue(json), type);
+      return value != null
+          ? value
+          : DataCodec.requireValue(description, getBinding().reader.readValue(json), type);
     } catch (IOException e) {
       throw DataCodec.createMismatch(description, type, e);
     }
@@ -76,8 +83,11 @@ public final class StateCodec {
 
   /** Returns the decoded value if decoding alone proves that it has every field, or else null. */
   public @Nullable Object decodeCompleteValue(byte[] json) {
+    Object value = tryDecodePlainValue(json);
     try {
-      return shape == StateShape.CUSTOM ? null : strictReader.readValue(json);
+      return value != null || shape == StateShape.CUSTOM
+          ? value
+          : getBinding().strictReader.readValue(json);
     } catch (IOException e) {
       return null; // decodeValue reports any error but an unknown field.
     }
@@ -105,19 +115,27 @@ public final class StateCodec {
     return NAMES_BY_ALIAS.get(type).get(alias);
   }
 
-  private Object readBackValue(String description, Object value, byte[] json) {
-    if (copier == null) {
-      return decodeValue(description, json);
+  private @Nullable Object tryDecodePlainValue(byte[] json) {
+    return plainCodec == null ? null : plainCodec.tryDecodeValue(json);
+  }
+
+  private Binding getBinding() {
+    Binding current = binding;
+    if (current == null) {
+      ObjectReader reader = MAPPER.readerFor(javaType);
+      current =
+          new Binding(
+              reader,
+              reader.with(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES),
+              MAPPER.writerFor(javaType));
+      binding = current;
     }
-    try {
-      return copier.copyValue(value);
-    } catch (ReflectiveOperationException | ClassCastException | IllegalArgumentException e) {
-      return decodeValue(description, json); // Jackson's error names the field.
-    }
+    return current;
   }
 
   /** Writes the properties of {@code valueClass}, with the type arguments of the declared type. */
   private ObjectWriter selectWriter(Class<?> valueClass) {
+    ObjectWriter writer = getBinding().writer;
     if (javaType.isTypeOrSuperTypeOf(Number.class) && Number.class.isAssignableFrom(valueClass)) {
       return writer.forType(Number.class);
     }

@@ -1,0 +1,152 @@
+package dev.surety.sdk.json;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import com.fasterxml.jackson.core.io.NumberOutput;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** A position in JSON without whitespace, for a {@link PlainCodec}. Unexpected input throws. */
+final class JsonCursor {
+  /** Every integer with this many digits fits a long. */
+  private static final int MAX_DIGIT_COUNT = 18;
+
+  private byte[] bytes;
+  private int position;
+
+  /** Reads {@code bytes}, or writes to them and replaces them when they are full. */
+  JsonCursor(byte[] bytes) {
+    this.bytes = bytes;
+  }
+
+  boolean isAtEnd() {
+    return position == bytes.length;
+  }
+
+  byte[] copyWrittenBytes() {
+    return Arrays.copyOf(bytes, position);
+  }
+
+  byte peekByte() {
+    return bytes[position];
+  }
+
+  /** Returns whether the next byte is {@code expected}, and then skips it. */
+  boolean skipByte(char expected) {
+    boolean matches = bytes[position] == expected;
+    position += matches ? 1 : 0;
+    return matches;
+  }
+
+  void expectByte(char expected) {
+    if (bytes[position++] != expected) {
+      throw createMismatch();
+    }
+  }
+
+  void expectBytes(byte[] expected) {
+    byte[] input = bytes;
+    int start = position;
+    for (int index = 0; index < expected.length; index++) {
+      if (input[start + index] != expected[index]) {
+        throw createMismatch();
+      }
+    }
+    position = start + expected.length;
+  }
+
+  /** Returns null and reads nothing unless a string of ASCII without escapes follows. */
+  @Nullable String readAsciiString() {
+    byte[] input = bytes;
+    int start = position + 1;
+    int end = start;
+    if (input[position] != '"') {
+      return null;
+    }
+    for (byte next; (next = input[end]) != '"'; end++) {
+      if (next < ' ' || next == '\\') {
+        return null;
+      }
+    }
+    position = end + 1;
+    return new String(input, start, end - start, ISO_8859_1);
+  }
+
+  /** Returns null and reads nothing unless a short sequence of digits without a sign follows. */
+  @Nullable Long readNaturalNumber() {
+    byte[] input = bytes;
+    int end = position;
+    long value = 0;
+    for (byte next; (next = input[end]) >= '0' && next <= '9'; end++) {
+      value = 10 * value + (next - '0');
+    }
+    int digitCount = end - position;
+    if (digitCount == 0
+        || digitCount > MAX_DIGIT_COUNT
+        || (digitCount > 1 && input[position] == '0')) {
+      return null;
+    }
+    position = end;
+    return value;
+  }
+
+  /** Returns the bytes of the next string, number or boolean, which may be invalid. */
+  byte[] readScalar() {
+    int start = position;
+    if (skipByte('"')) {
+      while (!skipByte('"')) {
+        position += peekByte() == '\\' ? 2 : 1;
+      }
+    } else {
+      while (peekByte() != ',' && peekByte() != ']' && peekByte() != '}') {
+        position++;
+      }
+    }
+    return Arrays.copyOfRange(bytes, start, position);
+  }
+
+  void writeByte(char value) {
+    reserveBytes(1);
+    bytes[position++] = (byte) value;
+  }
+
+  void writeBytes(byte[] values) {
+    reserveBytes(values.length);
+    System.arraycopy(values, 0, bytes, position, values.length);
+    position += values.length;
+  }
+
+  /** Returns false and writes nothing unless {@code text} is ASCII that needs no escape. */
+  boolean writeAsciiString(String text) {
+    int length = text.length();
+    reserveBytes(length + 2);
+    byte[] output = bytes;
+    int start = position + 1;
+    for (int index = 0; index < length; index++) {
+      char next = text.charAt(index);
+      if (next < ' ' || next > '~' || next == '"' || next == '\\') {
+        return false;
+      }
+      output[start + index] = (byte) next;
+    }
+    output[position] = '"';
+    output[start + length] = '"';
+    position += length + 2;
+    return true;
+  }
+
+  void writeLong(long value) {
+    reserveBytes(MAX_DIGIT_COUNT + 2);
+    position = NumberOutput.outputLong(value, bytes, position);
+  }
+
+  private void reserveBytes(int count) {
+    if (bytes.length - position < count) {
+      bytes = Arrays.copyOf(bytes, Math.max(2 * bytes.length, position + count));
+    }
+  }
+
+  private IllegalArgumentException createMismatch() {
+    return new IllegalArgumentException("Unexpected JSON near byte " + position);
+  }
+}
