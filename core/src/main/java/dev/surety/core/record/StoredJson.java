@@ -1,29 +1,17 @@
 package dev.surety.core.record;
 
-import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
-import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 
 /** JSON text that a worker or a connector produced, and that responses embed as it is. */
 public final class StoredJson {
-  private static final JsonFactory FACTORY =
-      JsonFactory.builder()
-          .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
-          .streamReadConstraints(
-              StreamReadConstraints.builder()
-                  .maxNumberLength(Integer.MAX_VALUE)
-                  .maxNameLength(Integer.MAX_VALUE)
-                  .build())
-          .build();
-
   private StoredJson() {}
 
   /** Returns whether {@code json} is empty, or exactly one JSON value in UTF-8. */
   public static boolean isValid(ByteString json) {
-    return json.isEmpty() || (json.isValidUtf8() && isOneValue(json.toStringUtf8()));
+    return json.isEmpty()
+        || (json.isValidUtf8() && JsonSyntax.isOneValue(json.asReadOnlyByteBuffer()));
   }
 
   /**
@@ -46,13 +34,5 @@ public final class StoredJson {
     // In JSON a line break can only be whitespace, and it would end a server-sent event's data.
     generator.writeRawValue(
         json.isEmpty() ? "null" : json.toStringUtf8().replace('\n', ' ').replace('\r', ' '));
-  }
-
-  private static boolean isOneValue(String text) {
-    try (JsonParser parser = FACTORY.createParser(text)) {
-      return parser.nextToken() != null && parser.skipChildren().nextToken() == null;
-    } catch (IOException e) {
-      return false;
-    }
   }
 }
