@@ -94,6 +94,14 @@ record Scenario(String name, Control control, Body body, List<Figure> figures) {
             new Figure("quiet_stream_p99_ms", 500, 100),
             new Figure("retry_share", 0.1, 0.1)),
         create(
+            OverloadScenario.NAME,
+            Control.NONE,
+            OverloadScenario::run,
+            new Figure("goodput_ratio", 0.85, 0.97),
+            new Figure("effect_p99_ms", 5000, 2000),
+            new Figure("timeout_count", 0, 0),
+            new Figure("moved_leader_count", 0, 0)),
+        create(
             "hot-stream",
             Control.FULL,
             HotStreamScenario::run,

@@ -53,6 +53,13 @@ final class ThroughputScenario {
     return streams;
   }
 
+  /** Returns the highest rate that passes a short probe. */
+  static double searchSustainableRate(Testbed testbed, BenchOptions options, StreamSet streams) {
+    var scenario = new ThroughputScenario(testbed, options, null);
+    int burstEventCount = Math.min(streams.getCount(), WARM_UP_EVENT_COUNT);
+    return scenario.searchRate(streams, scenario.measureBurstRate(streams, burstEventCount));
+  }
+
   private CheckOptions measure(ObjectNode report) {
     String prefix = testbed.getStreamPrefix("project");
     int streamCount = options.getStreamCount(BalsaWorkload.STREAM_COUNT);
