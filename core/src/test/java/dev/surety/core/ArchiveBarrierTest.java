@@ -28,7 +28,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ArchiveBarrierTest extends EffectTestBase {
-  private static final ArchiveConfiguration BARRIER =
+  static final ArchiveConfiguration BARRIER =
       ArchiveConfiguration.newBuilder().setBarrier(true).build();
 
   @Test

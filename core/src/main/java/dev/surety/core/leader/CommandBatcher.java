@@ -1,5 +1,6 @@
 package dev.surety.core.leader;
 
+import dev.surety.core.leader.CommandQueue.Submission;
 import dev.surety.core.port.Clock;
 import dev.surety.core.port.LeaderLog;
 import dev.surety.core.port.TimeRange;
@@ -18,8 +19,9 @@ import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 
 /**
- * Collects one leader's commands into few log entries, in order. An entry costs far more than a
- * command, so under load only one entry is in flight and the next grows meanwhile.
+ * Collects one leader's commands into few log entries, in the order of a {@link CommandQueue}. An
+ * entry costs far more than a command, so under load only one entry is in flight and the next grows
+ * meanwhile.
  */
 public final class CommandBatcher {
   private static final int MAX_BATCH_BYTES = 1 << 20;
@@ -39,19 +41,12 @@ public final class CommandBatcher {
   /** Smaller commands are bounded by their count, and skip the shared counter. */
   private static final int MIN_BUDGETED_BYTES = 4 << 10;
 
-  private record Submission(
-      Command command,
-      long costBytes,
-      long budgetedBytes,
-      long queuedNs,
-      Consumer<CommandResult> onResult) {}
-
   private final LeaderLog log;
   private final Clock clock;
   private final BudgetReservation reservation;
   private final ResourceBudget budget;
   private final ToLongFunction<Command> estimateWrittenBytes;
-  private final Deque<Submission> queue = new ArrayDeque<>();
+  private final CommandQueue queue = new CommandQueue();
   private final Deque<List<Submission>> inFlight = new ArrayDeque<>();
   private int featureVersion;
   private long queuedBytes;
@@ -93,7 +88,8 @@ public final class CommandBatcher {
     Command command = normalizeText(builder.build());
     long costBytes = command.getSerializedSize() + estimateWrittenBytes.applyAsLong(command);
     long heapBytes = estimateBudgetedBytes(command);
-    queue.addLast(new Submission(command, costBytes, heapBytes, clock.getMonotonicNs(), onResult));
+    queue.addSubmission(
+        new Submission(command, costBytes, heapBytes, onResult), clock.getMonotonicNs());
     queuedCostBytes += costBytes;
     queuedBytes += command.getSerializedSize();
     addBudgetedBytes(heapBytes);
@@ -111,8 +107,7 @@ public final class CommandBatcher {
 
   /** Whether a client's command would probably wait past the client's timeout. */
   public boolean isQueueDelayed() {
-    return !queue.isEmpty()
-        && clock.getMonotonicNs() - queue.getFirst().queuedNs() >= OVERLOAD_DELAY_NS;
+    return queue.computeDelayNs(clock.getMonotonicNs()) >= OVERLOAD_DELAY_NS;
   }
 
   /** Whether a full entry is waiting, so that background work should hold back. */
@@ -134,10 +129,10 @@ public final class CommandBatcher {
               .setTimeUncertaintyMs(now.getUncertaintyMs());
       List<Submission> submissions = new ArrayList<>();
       long batchBytes = 0;
-      while (!queue.isEmpty()
+      while (queue.hasReadySubmission()
           && batchBytes < MAX_BATCH_BYTES
           && submissions.size() < MAX_BATCH_COMMAND_COUNT) {
-        Submission submission = queue.removeFirst();
+        Submission submission = queue.removeReadySubmission();
         submissions.add(submission);
         batch.addCommands(submission.command());
         // The entry that raises the version is the first one of the new version.
@@ -147,6 +142,7 @@ public final class CommandBatcher {
         queuedBytes -= submission.command().getSerializedSize();
       }
       queuedCostBytes -= batchBytes;
+      queue.promoteSubmissions(clock.getMonotonicNs());
       expedited &= !queue.isEmpty();
       meanCommandCount += (submissions.size() - meanCommandCount) / 8;
       inFlight.addLast(submissions);
@@ -177,8 +173,7 @@ public final class CommandBatcher {
 
   public void close() {
     closed = true;
-    inFlight.addLast(new ArrayList<>(queue));
-    queue.clear();
+    inFlight.addLast(queue.removeAll());
     while (!inFlight.isEmpty()) {
       inFlight.removeFirst().forEach(each -> each.onResult().accept(CommandResult.UNKNOWN));
     }

@@ -217,6 +217,7 @@ public final class Partition {
 
   public void addWorker(WorkerLink worker) {
     if (workers.putIfAbsent(worker, false) == null && leader != null) {
+      leader.appends.recordWorkerChange();
       leader.dispatcher.addWorker(worker);
     }
   }
@@ -233,6 +234,7 @@ public final class Partition {
   public void removeWorker(WorkerLink worker) {
     workers.remove(worker);
     if (leader != null) {
+      leader.appends.recordWorkerChange();
       leader.dispatcher.removeWorker(worker);
     }
   }

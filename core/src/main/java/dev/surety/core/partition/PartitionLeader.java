@@ -3,6 +3,7 @@ package dev.surety.core.partition;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import dev.surety.core.admission.AppendAdmission;
 import dev.surety.core.dispatch.Dispatcher;
 import dev.surety.core.leader.BackfillRunner;
 import dev.surety.core.leader.LeaderContext;
@@ -27,6 +28,7 @@ final class PartitionLeader implements StateObserver {
   final Reconciler reconciler;
   final Dispatcher dispatcher;
   final RequestHandler requests;
+  final AppendAdmission appends;
 
   private final TimerRunner timers;
   private final CleanupRunner cleanups;
@@ -42,8 +44,10 @@ final class PartitionLeader implements StateObserver {
     dispatcher = new Dispatcher(context, reconciler::startAttemptsWithCommit);
     cleanups = new CleanupRunner(context);
     unconfirmedTimers = new UnconfirmedTimers(context);
+    appends = new AppendAdmission(context);
     requests =
-        new RequestHandler(context, log, dispatcher, reconciler, cleanups, unconfirmedTimers);
+        new RequestHandler(
+            context, log, dispatcher, reconciler, cleanups, unconfirmedTimers, appends);
     timers = new TimerRunner(context);
     backfill = new BackfillRunner(context);
   }
@@ -98,6 +102,7 @@ final class PartitionLeader implements StateObserver {
     reconciler.close();
     cleanups.close();
     requests.close();
+    appends.close();
     context.batcher().close();
     context.barrier().close();
     context.reservation().close();
@@ -120,6 +125,7 @@ final class PartitionLeader implements StateObserver {
 
   @Override
   public void onObligationSettled(String stream, long offset, OpenObligation obligation) {
+    appends.recordOutcome(stream, obligation);
     if (keepsMark()) {
       reconciler.markSettled(stream, offset, obligation);
     }

@@ -1,5 +1,6 @@
 package dev.surety.core.query;
 
+import dev.surety.core.admission.AppendAdmission;
 import dev.surety.core.dispatch.Dispatcher;
 import dev.surety.core.leader.LeaderContext;
 import dev.surety.core.leader.UnconfirmedTimers;
@@ -54,7 +55,7 @@ public final class RequestHandler {
   private final OutcomeReader outcomes;
   private final CleanupRunner cleanups;
   private final UnconfirmedTimers unconfirmedTimers;
-  private final BulkAppendQueue bulkAppends;
+  private final AppendAdmission appends;
   private boolean closed;
 
   public RequestHandler(
@@ -63,7 +64,8 @@ public final class RequestHandler {
       Dispatcher dispatcher,
       Reconciler reconciler,
       CleanupRunner cleanups,
-      UnconfirmedTimers unconfirmedTimers) {
+      UnconfirmedTimers unconfirmedTimers,
+      AppendAdmission appends) {
     this.unconfirmedTimers = unconfirmedTimers;
     this.context = context;
     this.state = context.state();
@@ -71,7 +73,7 @@ public final class RequestHandler {
     this.dispatcher = dispatcher;
     this.reconciler = reconciler;
     this.cleanups = cleanups;
-    bulkAppends = new BulkAppendQueue(context.batcher());
+    this.appends = appends;
     records = new RecordReader(context);
     streams = new StreamViewReader(context, dispatcher);
     obligations = new ObligationQueries(state, reconciler);
@@ -144,7 +146,6 @@ public final class RequestHandler {
     closed = true;
     records.close();
     streams.close();
-    bulkAppends.close();
   }
 
   /** The rules of earlier feature versions would send the copy without a denial. */
@@ -167,10 +168,7 @@ public final class RequestHandler {
       long deadlineMs,
       Function<List<Long>, PartitionResponse> createResponse,
       Consumer<PartitionResponse> onResponse) {
-    boolean isBulk = BulkAppendQueue.isBulk(command.getAppend());
-    if (context.batcher().isOverloaded()
-        || (command.hasAppend() && context.batcher().isQueueDelayed())
-        || (isBulk && bulkAppends.isFull())) {
+    if (!command.hasAppend() && context.batcher().isOverloaded()) {
       onResponse.accept(OVERLOADED);
       return;
     }
@@ -187,8 +185,11 @@ public final class RequestHandler {
     if (command.getOperator().hasRepinOffset()) {
       addCredentialFingerprint(command);
     }
-    if (isBulk) {
-      bulkAppends.submitAppend(command, onResult);
+    if (command.hasAppend()) {
+      appends.submitAppend(
+          command,
+          onResult,
+          error -> onResponse.accept(PartitionResponse.newBuilder().setError(error).build()));
     } else if (command.getOperator().hasResolve()) {
       reconciler.getResolutionGate().submitResolution(command, deadlineMs, onResult);
     } else {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.surety.core.port.Clock;
 import dev.surety.core.port.LeaderLog;
+import dev.surety.core.state.CommandResult;
 import dev.surety.protocol.BudgetReservation;
 import dev.surety.protocol.Command;
 import dev.surety.protocol.CommandBatch;
@@ -12,10 +13,12 @@ import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.FlushedChanges;
 import dev.surety.protocol.ResourceBudget;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class CommandBatcherTest {
+  private final List<CommandResult> results = new ArrayList<>();
   private final StalledLog log = new StalledLog();
   private final CommandBatcher batcher =
       new CommandBatcher(
@@ -40,7 +43,70 @@ class CommandBatcherTest {
     batcher.expediteQueue();
     batcher.proposeBatches();
 
-    assertThat(log.firstStreams).containsExactly("load", "large", "expedited");
+    assertThat(log.batches)
+        .extracting(batch -> batch.getCommands(0).getStream())
+        .containsExactly("load", "large", "expedited");
+  }
+
+  @Test
+  void proposesAQuietStreamBehindOneWindowOfAnotherStreamsBacklog() {
+    for (int offset = 0; offset < 9000; offset++) {
+      submitEvidence("heavy", offset);
+    }
+    submitEvidence("quiet", 0);
+
+    List<Command> commands = commitAll();
+
+    assertThat(commands.get(256).getStream()).isEqualTo("quiet");
+    assertThat(log.batches).allMatch(batch -> batch.getCommandsCount() <= 257);
+    assertThat(commands)
+        .filteredOn(command -> command.getStream().equals("heavy"))
+        .extracting(command -> command.getRecordEvidence().getOffset())
+        .hasSize(9000)
+        .isSorted();
+  }
+
+  @Test
+  void keepsACommandWithoutAStreamBetweenEarlierAndLaterOnes() {
+    for (int offset = 0; offset < 1000; offset++) {
+      submitEvidence("heavy", offset);
+    }
+    submitEvidence("", 1000);
+    submitEvidence("quiet", 1001);
+
+    assertThat(commitAll())
+        .extracting(command -> command.getRecordEvidence().getOffset())
+        .hasSize(1002)
+        .isSorted();
+  }
+
+  @Test
+  void answersTheBacklogOfAStreamAtTheEndOfTheTerm() {
+    for (int offset = 0; offset < 5000; offset++) {
+      submitEvidence("heavy", offset);
+    }
+    batcher.proposeBatches();
+
+    batcher.close();
+
+    assertThat(results).hasSize(5000).containsOnly(CommandResult.UNKNOWN);
+  }
+
+  private void submitEvidence(String stream, long offset) {
+    Command.Builder command = Command.newBuilder().setStream(stream);
+    command.getRecordEvidenceBuilder().setOffset(offset);
+    batcher.submit(command, results::add);
+  }
+
+  private List<Command> commitAll() {
+    batcher.proposeBatches();
+    for (int index = 0; index < log.batches.size(); index++) {
+      batcher.completeBatch(
+          log.attachments.get(index),
+          Collections.nCopies(log.batches.get(index).getCommandsCount(), CommandResult.APPLIED));
+      batcher.proposeBatches();
+    }
+    return log.batches.stream().flatMap(batch -> batch.getCommandsList().stream()).toList();
   }
 
   private void submitAppend(String stream, int dataBytes) {
@@ -50,11 +116,13 @@ class CommandBatcherTest {
   }
 
   private static final class StalledLog implements LeaderLog {
-    final List<String> firstStreams = new ArrayList<>();
+    final List<CommandBatch> batches = new ArrayList<>();
+    final List<Object> attachments = new ArrayList<>();
 
     @Override
     public void propose(CommandBatch batch, Object attachment) {
-      firstStreams.add(batch.getCommands(0).getStream());
+      batches.add(batch);
+      attachments.add(attachment);
     }
 
     @Override

@@ -8,8 +8,10 @@ import java.io.IOException;
 import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.StringJoiner;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -20,7 +22,6 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLongArray;
-import java.util.stream.IntStream;
 
 /**
  * Many producers of one run, each with a connection, which obey {@code Retry-After}. The schedule
@@ -36,6 +37,7 @@ public final class Producers implements EventSender, AutoCloseable {
   }
 
   private static final ObjectMapper JSON = new ObjectMapper();
+  private static final int MAX_CONNECTING_COUNT = 512;
   private static final int RETRY_DELAY_SECONDS = 1;
 
   private record Request(LoadRun run, List<Integer> indexes) {}
@@ -44,6 +46,7 @@ public final class Producers implements EventSender, AutoCloseable {
   private final Mode mode;
   private final LeaderRouter router;
   private final Semaphore pendingPermits;
+  private final Semaphore connectPermits = new Semaphore(MAX_CONNECTING_COUNT);
   private final AtomicLongArray lastSendMicros;
   private final List<BlockingQueue<Request>> queuesByNode = new ArrayList<>();
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
@@ -67,11 +70,18 @@ public final class Producers implements EventSender, AutoCloseable {
   @Override
   public void sendEvents(LoadRun run, int firstIndex, int count) {
     pendingPermits.acquireUninterruptibly(count);
-    List<Integer> indexes = IntStream.range(firstIndex, firstIndex + count).boxed().toList();
-    if (mode == Mode.BATCHED) {
-      enqueueRequest(new Request(run, indexes));
-    } else {
-      indexes.forEach(index -> enqueueRequest(new Request(run, List.of(index))));
+    Set<String> batchStreams = new HashSet<>();
+    List<Integer> batch = new ArrayList<>();
+    for (int index = firstIndex; index < firstIndex + count; index++) {
+      // A stream can occur only once in a request.
+      if (mode == Mode.BATCHED && batchStreams.add(run.getEvent(index).stream())) {
+        batch.add(index);
+      } else {
+        enqueueRequest(new Request(run, List.of(index)));
+      }
+    }
+    if (!batch.isEmpty()) {
+      enqueueRequest(new Request(run, batch));
     }
   }
 
@@ -99,7 +109,7 @@ public final class Producers implements EventSender, AutoCloseable {
     try {
       while (true) {
         Request request = queue.take();
-        try (var connection = new BlockingConnection(client, nodeUrl)) {
+        try (var connection = openConnection(nodeUrl)) {
           while (sendRequest(connection, request)) {
             request = queue.take();
           }
@@ -111,6 +121,23 @@ public final class Producers implements EventSender, AutoCloseable {
       }
     } catch (InterruptedException e) {
       // close() ends this thread.
+    }
+  }
+
+  /** A node closes connections that wait for their first request while it has thousands of them. */
+  private BlockingConnection openConnection(URI nodeUrl) throws IOException, InterruptedException {
+    connectPermits.acquire();
+    try {
+      var connection = new BlockingConnection(client, nodeUrl);
+      try {
+        connection.postJson("/v1/appends", "[]");
+      } catch (IOException e) {
+        connection.close();
+        throw e;
+      }
+      return connection;
+    } finally {
+      connectPermits.release();
     }
   }
 

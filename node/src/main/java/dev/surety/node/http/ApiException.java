@@ -8,14 +8,25 @@ public final class ApiException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
   private final int status;
+  private final int retryAfterMs;
 
   public ApiException(int status, String detail) {
-    super(detail, null, false, false);
-    this.status = status;
+    this(status, detail, 0);
   }
 
   public ApiException(RequestError error) {
-    this(getStatus(error.getCode()), error.getMessage());
+    this(getStatus(error.getCode()), error.getMessage(), error.getRetryAfterMs());
+  }
+
+  private ApiException(int status, String detail, int retryAfterMs) {
+    super(detail, null, false, false);
+    this.status = status;
+    this.retryAfterMs = retryAfterMs;
+  }
+
+  /** Returns when a request that got 429 or 503 should be repeated. */
+  public int getRetryAfterSeconds() {
+    return Math.max(1, Math.ceilDiv(retryAfterMs, 1000));
   }
 
   public int getStatus() {

@@ -21,7 +21,7 @@ public final class Problems {
   static void sendProblem(HttpConnection connection, ApiException problem) {
     int status = problem.getStatus();
     if (status == 429 || status == 503) {
-      connection.addHeader("retry-after", "1");
+      connection.addHeader("retry-after", Integer.toString(problem.getRetryAfterSeconds()));
     } else if (status == 401) {
       connection.addHeader("www-authenticate", "Bearer realm=\"surety\"");
     }

@@ -11,9 +11,6 @@ import dev.surety.protocol.PartitionRequest;
 import dev.surety.protocol.PartitionResponse;
 import dev.surety.raft.PeerNetwork;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -35,8 +32,6 @@ final class Forwarder {
     PartitionRequest getRequest();
   }
 
-  private static final int MAX_BATCH_BYTES = 1 << 20;
-  private static final int MAX_BATCHES_IN_FLIGHT = 2;
   private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(10);
 
   /** A leader that handed over answers within this time, and one that is paused never does. */
@@ -48,7 +43,7 @@ final class Forwarder {
   private final PeerNetwork network;
   private final Clock clock;
   private final IntFunction<@Nullable String> findRemoteLeader;
-  private final Map<Integer, AppendQueue> appendQueues = new ConcurrentHashMap<>();
+  private final Map<Integer, AppendBatcher> batchers = new ConcurrentHashMap<>();
   private final Set<Call> calls = ConcurrentHashMap.newKeySet();
 
   Forwarder(PeerNetwork network, Clock clock, IntFunction<@Nullable String> findRemoteLeader) {
@@ -59,13 +54,15 @@ final class Forwarder {
 
   void forwardRequest(int partition, Exchange exchange) {
     if (exchange.getRequest().hasAppend()) {
-      appendQueues.computeIfAbsent(partition, AppendQueue::new).addAppend(exchange);
+      batchers.computeIfAbsent(partition, this::createBatcher).addAppend(exchange);
     } else {
       sendBatch(partition, List.of(exchange), () -> {});
     }
   }
 
-  /** Stops waiting for the nodes that no longer lead, so that their requests are retried. */
+  /**
+   * Stops waiting for slow batches, and for nodes that no longer lead, whose requests are retried.
+   */
   void abandonStaleCalls() {
     long nowNs = clock.getMonotonicNs();
     for (Call call : calls) {
@@ -74,6 +71,11 @@ final class Forwarder {
         call.reply().completeExceptionally(new TimeoutException("it no longer leads"));
       }
     }
+    batchers.values().forEach(AppendBatcher::sendDelayedAppends);
+  }
+
+  private AppendBatcher createBatcher(int partition) {
+    return new AppendBatcher(clock, (batch, onFinished) -> sendBatch(partition, batch, onFinished));
   }
 
   private void sendBatch(int partition, List<Exchange> batch, Runnable onFinished) {
@@ -112,53 +114,5 @@ final class Forwarder {
     return Responses.createError(
         ErrorCode.ERROR_CODE_UNAVAILABLE,
         "Node '" + leaderId + "' did not answer; the request may or may not have taken effect");
-  }
-
-  /** Appends wait here only while the partition has its full number of batches in flight. */
-  private final class AppendQueue {
-    private final int partition;
-    private final Deque<Exchange> queue = new ArrayDeque<>();
-    private int inFlightCount;
-
-    AppendQueue(int partition) {
-      this.partition = partition;
-    }
-
-    void addAppend(Exchange exchange) {
-      List<Exchange> batch;
-      synchronized (this) {
-        queue.addLast(exchange);
-        batch = takeBatch();
-      }
-      sendAppends(batch);
-    }
-
-    private void finishBatch() {
-      List<Exchange> batch;
-      synchronized (this) {
-        inFlightCount--;
-        batch = takeBatch();
-      }
-      sendAppends(batch);
-    }
-
-    private void sendAppends(List<Exchange> batch) {
-      if (!batch.isEmpty()) {
-        sendBatch(partition, batch, this::finishBatch);
-      }
-    }
-
-    private List<Exchange> takeBatch() {
-      if (queue.isEmpty() || inFlightCount >= MAX_BATCHES_IN_FLIGHT) {
-        return List.of();
-      }
-      inFlightCount++;
-      List<Exchange> batch = new ArrayList<>();
-      for (int bytes = 0; bytes < MAX_BATCH_BYTES && !queue.isEmpty(); ) {
-        batch.add(queue.removeFirst());
-        bytes += batch.getLast().getRequest().getSerializedSize();
-      }
-      return batch;
-    }
   }
 }

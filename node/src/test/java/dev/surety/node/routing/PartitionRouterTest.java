@@ -61,6 +61,39 @@ class PartitionRouterTest {
   }
 
   @Test
+  void answersAnotherStreamWhileTheLeaderDelaysABusyOne() {
+    List<Long> offsets = new ArrayList<>();
+    for (int offset = 0; offset < 1000; offset++) {
+      local
+          .router
+          .routeRequest(createAppend(offset, 0))
+          .thenAccept(response -> offsets.add(response.getAppend().getOffsets(0)));
+    }
+    first.pending.removeFirst().run(); // The leader took one before it had a queue.
+
+    var quiet =
+        local.router.routeRequest(createAppend(0, 0).toBuilder().setStream("quiet").build());
+    first.pending.removeLast().run();
+
+    assertThat(quiet).isCompleted();
+    assertThat(offsets).hasSize(1);
+    first.answerAll();
+    assertThat(offsets).hasSize(1000).isSorted();
+  }
+
+  @Test
+  void holdsNoAppendBackWhileTheLeaderIsSlow() {
+    for (int offset = 0; offset < 50; offset++) {
+      local.router.routeRequest(createAppend(offset, 0));
+    }
+    assertThat(first.pending).hasSize(2);
+
+    advanceTime(Duration.ofMillis(20));
+
+    assertThat(first.pending).hasSize(50);
+  }
+
+  @Test
   void repeatsAnAppendThatAPausedLeaderHolds() {
     CompletableFuture<PartitionResponse> result = local.router.routeRequest(createAppend(7, 0));
     leaderId = "second";

@@ -126,7 +126,7 @@ public final class MultiAppendRoute {
     json.writeNumberField("status", failure.getStatus());
     json.writeStringField("detail", failure.getMessage());
     if (failure.getStatus() == 429 || failure.getStatus() == 503) {
-      json.writeNumberField("retry_after", 1);
+      json.writeNumberField("retry_after", failure.getRetryAfterSeconds());
     }
   }
 }

@@ -1,0 +1,256 @@
+package dev.surety.core.admission;
+
+import dev.surety.core.leader.LeaderContext;
+import dev.surety.core.leader.WakeQueue;
+import dev.surety.core.share.FairShare;
+import dev.surety.core.state.CommandResult;
+import dev.surety.protocol.Command;
+import dev.surety.protocol.ErrorCode;
+import dev.surety.protocol.RequestError;
+import java.util.LinkedHashMap;
+import java.util.Objects;
+import java.util.SequencedMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Passes appends to the log a window at a time. The streams take turns in proportion to cost, and
+ * when the queue is full, the one with the most waiting is refused.
+ */
+final class AppendQueue {
+  private static final int QUANTUM_BYTES = 16 << 10;
+  private static final int MAX_WAITING_BYTES = 32 << 20;
+  private static final int MAX_WAITING_COUNT = 32_768;
+
+  /** The queue is full at what it drains in this time, except during a deploy. */
+  private static final long TARGET_WAIT_NS = TimeUnit.SECONDS.toNanos(1);
+
+  /** A client would time out soon after this. */
+  private static final long MAX_WAIT_NS = TimeUnit.SECONDS.toNanos(5);
+
+  private static final long EXPIRY_INTERVAL_MS = 250;
+
+  /** While it yields, the queue submits this much at a time, and then pauses. */
+  private static final int YIELDING_WINDOW_BYTES = 1_000_000;
+
+  /** That pause lasts this many times as long as the commit did. */
+  private static final int PAUSE_FACTOR = 2;
+
+  /** A commit that a stall delayed says nothing about its cost. */
+  private static final long MAX_PAUSE_NS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  private static final RequestError NOT_LEADER =
+      RequestError.newBuilder()
+          .setCode(ErrorCode.ERROR_CODE_NOT_LEADER)
+          .setMessage("This node does not lead the partition")
+          .build();
+
+  /** Compared by identity. */
+  static final class Append {
+    final Command.Builder command;
+    final long costBytes;
+    final long arrivalNs;
+    final Consumer<CommandResult> onResult;
+    final Consumer<RequestError> onRefusal;
+
+    Append(
+        Command.Builder command,
+        long costBytes,
+        long arrivalNs,
+        Consumer<CommandResult> onResult,
+        Consumer<RequestError> onRefusal) {
+      this.command = command;
+      this.costBytes = costBytes;
+      this.arrivalNs = arrivalNs;
+      this.onResult = onResult;
+      this.onRefusal = onRefusal;
+    }
+
+    int getSize() {
+      return command.getAppend().getSerializedSize();
+    }
+  }
+
+  private final LeaderContext context;
+  private final AdmissionWindow window;
+  private final ProcessingLag lag;
+  private final BooleanSupplier yields;
+  private final FairShare<String, Append> waiting = new FairShare<>();
+  private final SequencedMap<Append, FairShare.Item<String, Append>> itemsByAge =
+      new LinkedHashMap<>();
+  private final DrainRate drainRate = new DrainRate();
+  private long waitingBytes;
+  private long submittedCostBytes;
+  private boolean isExpiryScheduled;
+  private WakeQueue.@Nullable Wake pauseEnd;
+
+  /**
+   * @param yields whether this queue has to leave a share of the log's time to another
+   */
+  AppendQueue(
+      LeaderContext context, AdmissionWindow window, ProcessingLag lag, BooleanSupplier yields) {
+    this.context = context;
+    this.window = window;
+    this.lag = lag;
+    this.yields = yields;
+  }
+
+  void submitAppend(Append append) {
+    if (context.batcher().isQueueDelayed()) {
+      refuseAppend(append, "The partition's log has accepted no write for 2 s");
+      return;
+    }
+    if (waiting.isEmpty()) {
+      if (hasRoom()) {
+        submitToLog(append, append.arrivalNs);
+        return;
+      }
+      drainRate.startBusyPeriod(append.arrivalNs);
+    }
+    if (isFull() && !refuseHeavierAppends(append)) {
+      refuseExcess(append);
+      return;
+    }
+    itemsByAge.put(append, waiting.add(append.command.getStream(), append, append.costBytes));
+    waitingBytes += append.getSize();
+    submitWaitingAppends(); // The window may have grown.
+    scheduleExpiry();
+  }
+
+  void close() {
+    while (!waiting.isEmpty()) {
+      pollAppend().onRefusal.accept(NOT_LEADER);
+    }
+  }
+
+  private boolean hasRoom() {
+    return pauseEnd == null
+        && submittedCostBytes < window.getCostBytes()
+        && (submittedCostBytes < YIELDING_WINDOW_BYTES || !yields.getAsBoolean());
+  }
+
+  private boolean isFull() {
+    return waitingBytes >= MAX_WAITING_BYTES
+        || itemsByAge.size() >= MAX_WAITING_COUNT
+        || (waiting.getTotalCost() > AdmissionWindow.MAX_COST_BYTES
+            && waiting.getTotalCost() > drainRate.estimateCost(getTargetWaitNs()));
+  }
+
+  private long getTargetWaitNs() {
+    return lag.isDeploying() ? MAX_WAIT_NS : TARGET_WAIT_NS;
+  }
+
+  /** Makes room for {@code append}. Returns false if no heavier stream has enough. */
+  private boolean refuseHeavierAppends(Append append) {
+    for (long freedBytes = 0; freedBytes < append.costBytes; ) {
+      var victim = waiting.findVictim(append.command.getStream(), append.costBytes);
+      if (victim == null) {
+        return false;
+      }
+      freedBytes += victim.getCost();
+      refuseExcess(removeItem(victim));
+    }
+    return true;
+  }
+
+  private void scheduleExpiry() {
+    if (!isExpiryScheduled && !waiting.isEmpty()) {
+      isExpiryScheduled = true;
+      context.scheduleAfter(EXPIRY_INTERVAL_MS, this::expireAppends);
+    }
+  }
+
+  /** Appends outstay the target if they came before the rate was known, or if it has fallen. */
+  private void expireAppends() {
+    isExpiryScheduled = false;
+    long nowNs = context.getMonotonicNs();
+    while (!itemsByAge.isEmpty()) {
+      FairShare.Item<String, Append> oldest = itemsByAge.firstEntry().getValue();
+      long waitNs = nowNs - oldest.getValue().arrivalNs;
+      if (waitNs < MAX_WAIT_NS && (waitNs < 2 * getTargetWaitNs() || !isFull())) {
+        break;
+      }
+      refuseExcess(removeItem(oldest));
+    }
+    scheduleExpiry();
+  }
+
+  private void refuseExcess(Append append) {
+    refuseAppend(
+        append,
+        "The partition gets more appends than it can process, and this stream has had its share");
+  }
+
+  private void refuseAppend(Append append, String message) {
+    append.onRefusal.accept(
+        RequestError.newBuilder()
+            .setCode(ErrorCode.ERROR_CODE_OVERLOADED)
+            .setMessage(message)
+            .setRetryAfterMs(
+                drainRate.assignRetryAfterMs(append.costBytes, context.getMonotonicNs()))
+            .build());
+  }
+
+  private void submitWaitingAppends() {
+    while (!waiting.isEmpty() && hasRoom()) {
+      Append append = pollAppend();
+      long nowNs = context.getMonotonicNs();
+      drainRate.recordDeparture(append.costBytes, nowNs);
+      submitToLog(append, nowNs);
+    }
+  }
+
+  private void submitToLog(Append append, long startNs) {
+    submittedCostBytes += append.costBytes;
+    boolean pauses = yields.getAsBoolean();
+    context
+        .batcher()
+        .submit(
+            append.command,
+            result -> {
+              long nowNs = context.getMonotonicNs();
+              submittedCostBytes -= append.costBytes;
+              lag.recordAppend(nowNs - startNs);
+              if (pauses && !waiting.isEmpty()) {
+                double windowShare = Math.min(1, (double) append.costBytes / YIELDING_WINDOW_BYTES);
+                extendPause((long) (PAUSE_FACTOR * windowShare * (nowNs - startNs)), nowNs);
+              }
+              append.onResult.accept(result);
+              submitWaitingAppends();
+            });
+  }
+
+  private void extendPause(long pauseNs, long nowNs) {
+    long startNs = nowNs;
+    if (pauseEnd != null) {
+      startNs = pauseEnd.dueNs();
+      context.wakes().cancel(pauseEnd);
+    }
+    pauseEnd =
+        context
+            .wakes()
+            .schedule(
+                Math.min(startNs + pauseNs, nowNs + MAX_PAUSE_NS),
+                () -> {
+                  pauseEnd = null;
+                  submitWaitingAppends();
+                });
+  }
+
+  private Append pollAppend() {
+    return countRemoval(Objects.requireNonNull(waiting.poll(QUANTUM_BYTES)));
+  }
+
+  private Append removeItem(FairShare.Item<String, Append> item) {
+    waiting.remove(item);
+    return countRemoval(item.getValue());
+  }
+
+  private Append countRemoval(Append append) {
+    itemsByAge.remove(append);
+    waitingBytes -= append.getSize();
+    return append;
+  }
+}

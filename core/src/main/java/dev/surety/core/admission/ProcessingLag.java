@@ -1,0 +1,135 @@
+package dev.surety.core.admission;
+
+import dev.surety.core.leader.LeaderContext;
+import dev.surety.protocol.CallLimit;
+import dev.surety.protocol.OpenObligation;
+import dev.surety.protocol.ProviderCounts;
+import dev.surety.protocol.ProviderDefinition;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Measures the time from an event to the first attempt of its obligation, where fewer appends would
+ * shorten it. A wait for a deploy or for a provider's declared limit does not count, and work that
+ * does not finish, as during a pause or an outage, gives no sample. See journal/overload.md.
+ */
+final class ProcessingLag {
+  /** An attempt is late if it starts this long, and this many log rounds, after its event. */
+  private static final long MIN_LATE_MS = 250;
+
+  private static final int LATE_ROUND_COUNT = 4;
+
+  /**
+   * A lag counts if this many streams have it, and one for every {@link #APPENDS_PER_LATE_STREAM}
+   * appends. The backlog of a few streams, or of a slow provider or processor, is too thin for
+   * that.
+   */
+  private static final int MIN_LATE_STREAM_COUNT = 16;
+
+  private static final int APPENDS_PER_LATE_STREAM = 12;
+
+  /** Lags are counted in fractions of {@code lateMs}, up to the one of the smallest window. */
+  private static final int BUCKETS_PER_LATE_TIME = 4;
+
+  private static final int MAX_BUCKET_INDEX = 8 * BUCKETS_PER_LATE_TIME;
+
+  /** A backlog is being cleared while it loses one obligation for this many outcomes. */
+  private static final int OUTCOMES_PER_CLEARED_OBLIGATION = 4;
+
+  /** How long new workers may take to catch up, after a worker has connected or left. */
+  private static final long DEPLOY_MS = 10_000;
+
+  private final LeaderContext context;
+  private long lateMs = MIN_LATE_MS;
+  private long deployEndMs;
+
+  // These describe the current interval.
+  private final Set<String> lateStreams = new HashSet<>();
+  private final int[] streamCountsByLag = new int[MAX_BUCKET_INDEX + 1];
+  private long appendCount;
+  private long outcomeCount;
+  private long initialOpenCount;
+  private long minCommitNs = Long.MAX_VALUE;
+
+  ProcessingLag(LeaderContext context) {
+    this.context = context;
+  }
+
+  void recordWorkerChange() {
+    deployEndMs = context.getWallMs() + DEPLOY_MS;
+  }
+
+  boolean isDeploying() {
+    long remainingMs = deployEndMs - context.getWallMs();
+    return remainingMs > 0 && remainingMs <= DEPLOY_MS; // The clock can step back.
+  }
+
+  /** The shortest commit measures a round of the log. Longer ones include stalls and queues. */
+  void recordAppend(long commitNs) {
+    appendCount++;
+    minCommitNs = Math.min(minCommitNs, commitNs);
+  }
+
+  void recordOutcome(String stream, OpenObligation obligation) {
+    outcomeCount++;
+    long dueAtMs = Math.max(obligation.getSourceTimeMs(), obligation.getNotBeforeMs());
+    if (appendCount == 0
+        || dueAtMs < deployEndMs
+        || obligation.getHistory().getAttemptCount() != 1
+        || obligation.getHistory().getAttemptsCount() != 1) {
+      return;
+    }
+    long lagMs = obligation.getHistory().getAttempts(0).getStartedAtMs() - dueAtMs;
+    if (lagMs > lateMs
+        && lateStreams.size() < appendCount + MIN_LATE_STREAM_COUNT
+        && !hasDeclaredLimit(context.state().getCurrentProvider(obligation.getProvider()))
+        && lateStreams.add(stream)) {
+      streamCountsByLag[(int) Math.min(BUCKETS_PER_LATE_TIME * lagMs / lateMs, MAX_BUCKET_INDEX)]++;
+    }
+  }
+
+  /** Returns the longest lag that counts, in multiples of the time that is late, from 1 to 8. */
+  double finishInterval() {
+    long openCount =
+        context.state().getProviderCounts().values().stream()
+            .mapToLong(ProviderCounts::getOpenCount)
+            .sum();
+    boolean isClearingBacklog =
+        OUTCOMES_PER_CLEARED_OBLIGATION * (initialOpenCount - openCount) > outcomeCount;
+    double lateness = isClearingBacklog ? 1 : computeLateness();
+    if (appendCount > 0) {
+      lateMs = Math.max(MIN_LATE_MS, LATE_ROUND_COUNT * TimeUnit.NANOSECONDS.toMillis(minCommitNs));
+    }
+    lateStreams.clear();
+    Arrays.fill(streamCountsByLag, 0);
+    appendCount = 0;
+    outcomeCount = 0;
+    initialOpenCount = openCount;
+    minCommitNs = Long.MAX_VALUE;
+    return lateness;
+  }
+
+  private double computeLateness() {
+    long streamCount = 0;
+    for (int index = MAX_BUCKET_INDEX; index > BUCKETS_PER_LATE_TIME; index--) {
+      streamCount += streamCountsByLag[index];
+      if (streamCount >= MIN_LATE_STREAM_COUNT
+          && streamCount * APPENDS_PER_LATE_STREAM > appendCount) {
+        return (double) index / BUCKETS_PER_LATE_TIME;
+      }
+    }
+    return 1;
+  }
+
+  private static boolean hasDeclaredLimit(ProviderDefinition provider) {
+    return isLimit(provider.getLimit())
+        || isLimit(provider.getAccountLimit())
+        || isLimit(provider.getTargetLimit());
+  }
+
+  private static boolean isLimit(CallLimit limit) {
+    return limit.hasRate() || limit.getConcurrency() > 0;
+  }
+}
