@@ -16,7 +16,7 @@ import {
 } from './dom.js';
 import { createObligationState } from './obligation.js';
 
-/** @import { FailurePage, Obligation, ObligationPage, OutcomePage, Providers, StreamPage } from "./types.js" */
+/** @import { AccountPage, FailurePage, Obligation, ObligationPage, OutcomePage, Providers, StreamPage } from "./types.js" */
 
 const PAGE_SIZE = '50';
 const OBLIGATION_HEADINGS = ['Obligation', 'Stream', 'Provider', 'Target', 'State'];
@@ -67,6 +67,31 @@ export async function renderStreams(parameters) {
   return [
     createElement('h1', '', 'Streams'),
     createElement('section', 'panel', createFilterForm('streams', {}, filter), ...table),
+  ];
+}
+
+/** @param {URLSearchParams} parameters */
+export async function renderAccounts(parameters) {
+  const provider = parameters.get('provider') ?? '';
+  const filter = selectParameters(parameters, ['prefix']);
+  const query = { ...filter, limit: PAGE_SIZE, page_token: parameters.get('page') ?? '' };
+  const page = /** @type {AccountPage} */ (await getExactJson(createPath(['providers', provider, 'accounts'], query)));
+  const rows = page.accounts.map(({ name, paused, limit }) => [
+    createName(name),
+    limit.rate ?? 'unlimited',
+    limit.concurrency === null ? 'unlimited' : formatCount(limit.concurrency),
+    paused ? createBadge('paused', 'warning') : createBadge('active', 'good'),
+  ]);
+  const table = createPagedTable(
+    ['Account', 'Rate limit', 'Concurrency', 'State'],
+    rows,
+    'accounts',
+    { ...filter, provider },
+    page.next_page_token,
+  );
+  return [
+    createElement('h1', '', 'Accounts of ', createName(provider)),
+    createElement('section', 'panel', createFilterForm('accounts', { provider }, filter), ...table),
   ];
 }
 

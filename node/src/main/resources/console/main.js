@@ -4,7 +4,14 @@ import { CHANGE_EVENT, closeDialog } from './actions.js';
 import { ApiError, hasToken, setToken } from './api.js';
 import { formatDuration } from './chart.js';
 import { createElement, createHash, formatError } from './dom.js';
-import { renderAttention, renderObligations, renderOutcomes, renderPrefixOverview, renderStreams } from './listings.js';
+import {
+  renderAccounts,
+  renderAttention,
+  renderObligations,
+  renderOutcomes,
+  renderPrefixOverview,
+  renderStreams,
+} from './listings.js';
 import { renderObligation } from './obligation.js';
 import { renderOverview } from './overview.js';
 import { patchChildren } from './patch.js';
@@ -24,6 +31,7 @@ const VIEWS = new Map([
   ['#/stream', renderStream],
   ['#/streams', renderStreams],
   ['#/outcomes', renderOutcomes],
+  ['#/accounts', renderAccounts],
 ]);
 
 const view = getElement('view');

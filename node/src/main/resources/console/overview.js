@@ -169,6 +169,9 @@ function createProviderPanel(provider) {
       'row',
       createElement('h2', '', provider.name),
       ...createConditions(provider),
+      provider.account_count > 0
+        ? createLink(`accounts: ${formatCount(provider.account_count)}`, 'accounts', { provider: provider.name })
+        : null,
       createElement('span', 'end', createPauseAction(provider)),
     ),
     createElement('div', 'charts', ...createCharts(provider)),

@@ -8,6 +8,7 @@ export interface Provider {
   connector: string;
   paused: boolean;
   removed: boolean;
+  account_count: number;
   paused_accounts: string[];
   misconfigured_accounts: string[];
   limit: { rate: string | null; per_second: number | null };
@@ -130,6 +131,11 @@ export interface OutcomePage {
   outcomes: Obligation[];
   cursor: string;
   caught_up: boolean;
+}
+
+export interface AccountPage {
+  accounts: { name: string; paused: boolean; limit: { rate: string | null; concurrency: number | null } }[];
+  next_page_token: string | null;
 }
 
 export interface StreamPage {

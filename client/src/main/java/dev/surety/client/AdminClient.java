@@ -260,6 +260,14 @@ public final class AdminClient {
     return transport.fetchJson(Request.create("GET", "providers").withQuery("partial", true));
   }
 
+  /** Lists a provider's accounts lazily, by name. A null {@code prefix} means all. */
+  public Stream<JsonNode> listAccounts(String provider, @Nullable String prefix) {
+    return Pages.streamItems(
+        transport,
+        Request.create("GET", "providers", provider, "accounts").withQuery("prefix", prefix),
+        "accounts");
+  }
+
   /** A null {@code account} means the whole provider. */
   public JsonNode setProviderPaused(String provider, @Nullable String account, boolean paused) {
     return transport.fetchJson(

@@ -1,6 +1,7 @@
 package dev.surety.connectors;
 
 import dev.surety.protocol.AccountDefinition;
+import dev.surety.protocol.Accounts;
 import dev.surety.protocol.ProviderDefinition;
 import dev.surety.sdk.connector.Connector;
 import dev.surety.sdk.connector.Contract;
@@ -84,7 +85,7 @@ record Endpoint(
       TimedFileReader reader) {
     Connector connector = registry.getConnector(provider.getConnector());
     Map<String, String> settings = new HashMap<>(provider.getSettingsMap());
-    AccountDefinition accountDefinition = provider.getAccountsMap().get(account);
+    AccountDefinition accountDefinition = Accounts.findAccount(provider, account);
     if (accountDefinition != null) {
       settings.putAll(accountDefinition.getSettingsMap());
     } else if (!account.isEmpty() && hasAccountsOrSecrets(provider, connector)) {
@@ -149,7 +150,7 @@ record Endpoint(
 
   /** Without either, an account selects no credentials, and only scopes the limits. */
   private static boolean hasAccountsOrSecrets(ProviderDefinition provider, Connector connector) {
-    return provider.getAccountsCount() > 0
+    return Accounts.hasAccounts(provider)
         || connector.getSettings().stream()
             .anyMatch(setting -> setting.secret() && provider.containsSettings(setting.name()));
   }

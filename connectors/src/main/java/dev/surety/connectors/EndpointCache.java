@@ -1,6 +1,6 @@
 package dev.surety.connectors;
 
-import dev.surety.protocol.AccountDefinition;
+import dev.surety.core.effect.ProviderSettings;
 import dev.surety.protocol.ProviderDefinition;
 import dev.surety.sdk.connector.Connector;
 import dev.surety.sdk.connector.InvalidSettingException;
@@ -75,11 +75,7 @@ final class EndpointCache {
 
   private static SecretsKey createKey(
       ProviderDefinition provider, String account, Connector connector, long fingerprint) {
-    Map<String, String> settings = new HashMap<>(provider.getSettingsMap());
-    settings.putAll(
-        provider
-            .getAccountsOrDefault(account, AccountDefinition.getDefaultInstance())
-            .getSettingsMap());
+    Map<String, String> settings = ProviderSettings.getSettings(provider, account);
     return new SecretsKey(
         fingerprint,
         settings.getOrDefault("url", ""),

@@ -11,6 +11,7 @@ import dev.surety.core.effect.ReplyDeclarations;
 import dev.surety.core.port.Clock;
 import dev.surety.core.port.ProviderCall;
 import dev.surety.core.port.ProviderGateway;
+import dev.surety.protocol.Accounts;
 import dev.surety.protocol.CallKind;
 import dev.surety.protocol.Evidence;
 import dev.surety.protocol.EvidenceKind;
@@ -242,7 +243,7 @@ public final class HttpProviderGateway implements ProviderGateway {
       // The scope of the empty account is the whole provider, which would pause healthy accounts.
       boolean accountOmitted =
           call.obligation().getRequest().getAccount().isEmpty()
-              && call.provider().getAccountsCount() > 0;
+              && Accounts.hasAccounts(call.provider());
       return EvidenceMessages.createEvidence(EVIDENCE_KIND_MISCONFIGURED, message, redactor)
           .setScope(accountOmitted ? REFUSAL_SCOPE_TARGET : REFUSAL_SCOPE_ACCOUNT)
           .build();

@@ -4,6 +4,7 @@ import com.google.protobuf.Descriptors.FieldDescriptor;
 import dev.surety.core.effect.ReplyDeclarations;
 import dev.surety.core.metadata.OriginRules;
 import dev.surety.protocol.AccountDefinition;
+import dev.surety.protocol.Accounts;
 import dev.surety.protocol.CallLimit;
 import dev.surety.protocol.Contract;
 import dev.surety.protocol.OverduePolicy;
@@ -73,7 +74,7 @@ public final class ProviderEntries {
     if (provider.getStaleness().getWhenOverdueInDoubt() == OverduePolicy.OVERDUE_POLICY_WAIT) {
       entries.put("staleness.when_overdue_in_doubt", "wait");
     }
-    new TreeMap<>(provider.getAccountsMap())
+    new TreeMap<>(Accounts.listAccounts(provider))
         .forEach(
             (name, account) ->
                 entries.put(OriginRules.getAccountKey(name), listKeys(provider, account)));
@@ -109,6 +110,7 @@ public final class ProviderEntries {
     ProviderDefinition storedOwn =
         stored.toBuilder()
             .clearAccounts()
+            .clearAccountTable()
             .clearVersion()
             .clearPaused()
             .clearPausedAccounts()
@@ -122,7 +124,8 @@ public final class ProviderEntries {
     next.getAccountsMap()
         .forEach(
             (name, account) -> {
-              AccountDefinition before = stored.getAccountsOrDefault(name, account);
+              AccountDefinition before =
+                  Objects.requireNonNullElse(Accounts.findAccount(stored, name), account);
               result.putAccounts(
                   name,
                   listKeys(stored, before).equals(listKeys(next, account)) ? before : account);

@@ -67,6 +67,7 @@ class ProviderEntriesTest {
             "removed",
             "resume_count",
             "accounts_version",
+            "account_table",
             "pinned_doubt_timeout_ms");
 
     assertThat(ProviderDefinition.getDescriptor().getFields())

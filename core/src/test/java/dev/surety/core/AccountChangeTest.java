@@ -2,10 +2,12 @@ package dev.surety.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.surety.core.effect.ProviderSettings;
 import dev.surety.protocol.AccountDefinition;
+import dev.surety.protocol.Accounts;
 import dev.surety.protocol.CommandBatch;
+import dev.surety.protocol.ProviderDefinition;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AccountChangeTest {
   private static final AccountDefinition ACCOUNT =
@@ -14,9 +16,17 @@ class AccountChangeTest {
   private final PartitionFixture fixture = new PartitionFixture(PartitionFixture.KEYS_ONLY);
 
   @Test
-  @ExpectedToFail(
-      value = "Each change is an entry with the whole configuration",
-      withExceptions = AssertionError.class)
+  void replacedSettingsHaveTheSourcesAccounts() {
+    var pinned =
+        ProviderDefinition.newBuilder().putAccounts("a", AccountDefinition.getDefaultInstance());
+    ProviderDefinition source =
+        Accounts.convertToTable(ProviderDefinition.newBuilder().putAccounts("a", ACCOUNT).build());
+
+    assertThat(Accounts.findAccount(ProviderSettings.replaceSettings(pinned.build(), source), "a"))
+        .isEqualTo(ACCOUNT);
+  }
+
+  @Test
   void changeOfOneAccountDoesNotProposeAllOthers() {
     fixture.changeProvider(
         provider -> {

@@ -14,13 +14,17 @@ import dev.surety.archive.proto.Entry;
 import dev.surety.archive.proto.History;
 import dev.surety.client.AdminClient;
 import dev.surety.client.SuretyClient;
+import dev.surety.core.apply.ConfigurationApplier;
 import dev.surety.core.metadata.ArchiveRules;
 import dev.surety.core.metadata.Groups;
 import dev.surety.node.archive.ArchiveStatus;
+import dev.surety.protocol.AccountDefinition;
+import dev.surety.protocol.Accounts;
 import dev.surety.protocol.ClusterConfiguration;
 import dev.surety.protocol.ClusterMetadata;
 import dev.surety.protocol.Command;
 import dev.surety.protocol.CommandBatch;
+import dev.surety.protocol.ProviderDefinition;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -426,6 +430,42 @@ class ArchiveRestoreTest {
 
     assertThat(getMetadata().getConfiguration().getProviders(0).getCallTimeoutMs())
         .isEqualTo(12_345);
+  }
+
+  @Test
+  void adoptsAnAccountChangeThatOnlyAPartitionHasArchived() throws Exception {
+    startArchived("a");
+    for (String account : List.of("kept", "changed", "removed")) {
+      callAdmin(admin -> admin.setAccount("payments", account, "{concurrency: 1}"));
+    }
+    appendArchivedEvents();
+    ClusterConfiguration applied = getMetadata().getConfiguration();
+    ProviderDefinition provider =
+        Accounts.convertToMap(applied.getProviders(0)).toBuilder()
+            .setVersion(1000)
+            .removeAccounts("removed")
+            .putAccounts(
+                "changed",
+                AccountDefinition.newBuilder().putSettings("url", "http://127.0.0.1:1/b").build())
+            .build();
+    ClusterConfiguration delta =
+        ConfigurationApplier.encodeConfiguration(
+            applied, applied.toBuilder().setVersion(1000).setProviders(0, provider).build());
+    assertThat(delta.getProviders(0).getAccountTable().getDelta().getPutsCount()).isOne();
+    cluster.stopAll();
+    try (Archive archive = Archive.openArchive(url)) {
+      addForeignEntry(
+          archive,
+          CommandBatch.newBuilder()
+              .setFeatureVersion(delta.getFeatureVersion())
+              .setTimeMs(System.currentTimeMillis())
+              .addCommands(Command.newBuilder().setConfigure(delta)));
+    }
+    restoreCluster("a");
+
+    assertThat(Accounts.listAccounts(getMetadata().getConfiguration().getProviders(0)))
+        .containsOnlyKeys("kept", "changed")
+        .isEqualTo(provider.getAccountsMap());
   }
 
   @Test

@@ -63,6 +63,12 @@ public final class ProvidersCommand {
           new Column<>("PER TARGET", row -> formatLimit(row.path("target_limit"))),
           new Column<>("STATUS", ProvidersCommand::formatStatus));
 
+  private static final List<Column<JsonNode>> ACCOUNT_COLUMNS =
+      List.of(
+          createColumn("ACCOUNT", "name"),
+          new Column<>("LIMIT", row -> formatLimit(row.path("limit"))),
+          new Column<>("STATUS", row -> row.path("paused").asBoolean() ? "paused" : "active"));
+
   private static final List<Column<JsonNode>> CHANGE_COLUMNS =
       List.of(
           createColumn("PROVIDER", "provider"),
@@ -232,6 +238,24 @@ public final class ProvidersCommand {
                 output.flushLines();
               });
         });
+  }
+
+  @Command(name = "accounts", description = "List a provider's accounts, with their limits.")
+  void listAccounts(
+      @Mixin Connection connection,
+      @Parameters(paramLabel = "PROVIDER", converter = TextConverter.class) String provider,
+      @Option(
+              names = "--prefix",
+              converter = TextConverter.class,
+              description = "Only accounts whose name starts with this text.")
+          @Nullable String prefix)
+      throws IOException {
+    connection.runQuery(
+        (client, output) ->
+            output.printTable(
+                client.getAdmin().listAccounts(provider, prefix).iterator(),
+                ACCOUNT_COLUMNS,
+                "No accounts"));
   }
 
   @Command(name = "set-account", description = "Add or replace one account of a provider.")

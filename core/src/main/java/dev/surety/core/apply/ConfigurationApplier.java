@@ -1,5 +1,7 @@
 package dev.surety.core.apply;
 
+import static java.util.stream.Collectors.toSet;
+
 import dev.surety.core.obligation.BarrierApplier;
 import dev.surety.core.obligation.ObligationIndexes;
 import dev.surety.core.obligation.WithheldIndex;
@@ -14,20 +16,26 @@ import dev.surety.core.state.HeadUpdater;
 import dev.surety.core.state.PartitionState;
 import dev.surety.core.state.ProviderVersions;
 import dev.surety.core.state.StateObserver;
+import dev.surety.core.state.StoredAccounts;
 import dev.surety.core.state.StreamWriter;
+import dev.surety.protocol.Accounts;
 import dev.surety.protocol.AdvanceBackfill;
 import dev.surety.protocol.Backfill;
 import dev.surety.protocol.ClusterConfiguration;
 import dev.surety.protocol.Declarations;
+import dev.surety.protocol.DeltaBaseException;
 import dev.surety.protocol.Deployments;
 import dev.surety.protocol.PartitionHeader;
 import dev.surety.protocol.ProcessorDefinition;
 import dev.surety.protocol.ProviderDefinition;
 import dev.surety.protocol.Rule;
 import dev.surety.protocol.SetRunningProcessors;
+import dev.surety.protocol.SortedTables;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Applies a new configuration, which is also the registration barrier of its new processors. */
 public final class ConfigurationApplier {
@@ -36,10 +44,10 @@ public final class ConfigurationApplier {
   public static CommandResult applyConfiguration(
       PartitionState state, ClusterConfiguration offered, long nowMs) {
     ClusterConfiguration old = state.getConfiguration();
-    if (!isNewer(offered, old)) {
+    ClusterConfiguration configuration = findNextConfiguration(old, offered);
+    if (configuration == null) {
       return CommandResult.STALE;
     }
-    ClusterConfiguration configuration = mergeConfigurations(old, offered);
     BarrierApplier.applyConfiguration(state, configuration, nowMs);
     Deployments deployments =
         DeploymentRules.applyDefinitions(
@@ -84,14 +92,63 @@ public final class ConfigurationApplier {
         header.setRecoveredProcessors(ForgottenVersions.recordEarlierRecoveries(state.getHeader()));
       }
     }
-    for (ProviderDefinition provider : offered.getProvidersList()) {
-      ProviderVersions.storeVersion(state, provider, offered.getVersion());
+    Set<String> offeredNames =
+        offered.getProvidersList().stream().map(ProviderDefinition::getName).collect(toSet());
+    for (ProviderDefinition provider : configuration.getProvidersList()) {
+      if (offeredNames.contains(provider.getName())) {
+        ProviderVersions.storeVersion(state, provider, offered.getVersion());
+      }
     }
+    StoredAccounts.storeChanges(state, header);
     state.setHeader(header.build());
     if (!state.isApplying(Rule.BUILD_IDS)) {
       Builds.addRecordedBuilds(state, old.getBuildsList(), offered.getBuildsList());
     }
     return CommandResult.APPLIED;
+  }
+
+  /** Returns {@code offered} for a Configure command, with only the accounts that have changed. */
+  public static ClusterConfiguration encodeConfiguration(
+      ClusterConfiguration applied, ClusterConfiguration offered) {
+    if (!Rule.ACCOUNT_TABLES.holdsAt(applied.getFeatureVersion())) {
+      return offered;
+    }
+    return replaceProviders(
+        offered,
+        Accounts.combineTables(
+            applied.getProvidersList(), convertToTables(offered), SortedTables::encodeDelta));
+  }
+
+  /**
+   * Returns the configuration of a partition that has {@code old} and applies a Configure command
+   * with {@code offered}, or null if that is stale.
+   */
+  public static @Nullable ClusterConfiguration findNextConfiguration(
+      ClusterConfiguration old, ClusterConfiguration offered) {
+    if (!isNewer(offered, old)) {
+      return null;
+    }
+    ClusterConfiguration merged = mergeConfigurations(old, offered);
+    if (!Rule.ACCOUNT_TABLES.holdsAt(merged.getFeatureVersion())) {
+      return merged;
+    }
+    try {
+      return replaceProviders(
+          merged,
+          Accounts.combineTables(
+              old.getProvidersList(), convertToTables(merged), SortedTables::decodeDelta));
+    } catch (DeltaBaseException e) {
+      return null; // The leader proposes it again, as a delta against its state after this entry.
+    }
+  }
+
+  private static List<ProviderDefinition> convertToTables(ClusterConfiguration configuration) {
+    return configuration.getProvidersList().stream().map(Accounts::convertToTable).toList();
+  }
+
+  private static ClusterConfiguration replaceProviders(
+      ClusterConfiguration configuration, List<ProviderDefinition> providers) {
+    return configuration.toBuilder().clearProviders().addAllProviders(providers).build();
   }
 
   static CommandResult applyBackfill(

@@ -2,6 +2,7 @@ package dev.surety.core.effect;
 
 import dev.surety.core.port.ProviderGateway;
 import dev.surety.protocol.AccountDefinition;
+import dev.surety.protocol.Accounts;
 import dev.surety.protocol.AttemptHistory;
 import dev.surety.protocol.Evidence;
 import dev.surety.protocol.EvidenceKind;
@@ -93,10 +94,9 @@ public final class ProviderSettings {
   /** Keeps the version, contract and timeouts under which the open attempts were made. */
   public static ProviderDefinition replaceSettings(
       ProviderDefinition pinned, ProviderDefinition source) {
-    return pinned.toBuilder()
+    return Accounts.setTable(pinned.toBuilder(), source.getAccountTable())
         .clearSettings()
         .putAllSettings(source.getSettingsMap())
-        .clearAccounts()
         .putAllAccounts(source.getAccountsMap())
         .build();
   }
@@ -119,20 +119,19 @@ public final class ProviderSettings {
           .setDoubtTimeoutMs(current.getDoubtTimeoutMs())
           .setPollIntervalMs(current.getPollIntervalMs())
           .setStaleness(current.getStaleness());
-      if (!pinned.containsAccounts(account) && current.containsAccounts(account)) {
-        result.putAccounts(account, current.getAccountsOrThrow(account));
+      AccountDefinition listed = Accounts.findAccount(current, account);
+      if (!pinned.containsAccounts(account) && listed != null) {
+        result.putAccounts(account, listed);
       }
       ReplyDeclarations.correctDeclarations(result, current, account);
     }
     return result.build();
   }
 
-  private static Map<String, String> getSettings(ProviderDefinition provider, String account) {
+  /** Returns the settings of {@code provider} with those of {@code account}, in a new map. */
+  public static Map<String, String> getSettings(ProviderDefinition provider, String account) {
     Map<String, String> settings = new HashMap<>(provider.getSettingsMap());
-    settings.putAll(
-        provider
-            .getAccountsOrDefault(account, AccountDefinition.getDefaultInstance())
-            .getSettingsMap());
+    settings.putAll(Accounts.getAccount(provider, account).getSettingsMap());
     return settings;
   }
 }

@@ -1,6 +1,9 @@
 package dev.surety.core.effect;
 
+import static dev.surety.protocol.Accounts.getAccount;
+
 import dev.surety.protocol.AccountDefinition;
+import dev.surety.protocol.Accounts;
 import dev.surety.protocol.Contract;
 import dev.surety.protocol.ProviderDefinition;
 import dev.surety.protocol.ProviderDefinitionOrBuilder;
@@ -115,8 +118,7 @@ public final class ReplyDeclarations {
     }
     if (addsSuccess) {
       result.putSettings(SUCCESS, source.getSettingsOrThrow(SUCCESS));
-      stored
-          .getAccountsMap()
+      Accounts.listAccounts(stored)
           .forEach(
               (name, account) -> {
                 String success = getAccount(source, name).getSettingsMap().get(SUCCESS);
@@ -163,9 +165,5 @@ public final class ReplyDeclarations {
     }
     String override = getAccount(provider, account).getSettingsMap().get(SUCCESS);
     return override != null ? override : provider.getSettingsMap().get(SUCCESS);
-  }
-
-  private static AccountDefinition getAccount(ProviderDefinition provider, String account) {
-    return provider.getAccountsOrDefault(account, AccountDefinition.getDefaultInstance());
   }
 }

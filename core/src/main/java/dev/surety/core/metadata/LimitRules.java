@@ -1,7 +1,9 @@
 package dev.surety.core.metadata;
 
 import dev.surety.protocol.AccountDefinition;
+import dev.surety.protocol.Accounts;
 import dev.surety.protocol.CallLimit;
+import dev.surety.protocol.ProviderDefinition;
 
 /** Combines limits. The rate and the concurrency of a limit are independent settings. */
 public final class LimitRules {
@@ -11,6 +13,14 @@ public final class LimitRules {
   public static CallLimit resolveLimit(CallLimit limit, CallLimit parent) {
     return combineLimits(
         limit.getInheritsRate() ? parent : limit, limit.getInheritsConcurrency() ? parent : limit);
+  }
+
+  /** Returns the limit that applies to the account {@code name}, listed or not. */
+  public static CallLimit resolveAccountLimit(ProviderDefinition provider, String name) {
+    AccountDefinition account = Accounts.getAccount(provider, name);
+    return account.hasLimit()
+        ? resolveLimit(account.getLimit(), provider.getAccountLimit())
+        : provider.getAccountLimit();
   }
 
   /** Returns {@code account} as a release without inherited halves would have stored it. */

@@ -93,7 +93,10 @@ public final class MetadataRules {
       throw new InvalidInputException(
           ErrorCode.ERROR_CODE_UNAVAILABLE, "The cluster is not created yet");
     }
-    ClusterMetadata.Builder next = state.toBuilder();
+    // A whole file is merged on maps. Every other command leaves the accounts in their tables.
+    ClusterMetadata before =
+        command.hasApplyConfigurationFile() ? MetadataTables.convertToMaps(state) : state;
+    ClusterMetadata.Builder next = before.toBuilder();
     boolean recordsOrigins = Rule.CONFIGURATION_ORIGINS.holdsAt(command.getFeatureVersion());
     switch (command.getCommandCase()) {
       case CREATE_CLUSTER ->
@@ -148,13 +151,22 @@ public final class MetadataRules {
           throw new InvalidInputException("The metadata command is empty");
     }
     if (recordsOrigins) {
-      OriginRules.recordOperatorChanges(state.getConfiguration(), next, command);
+      OriginRules.recordOperatorChanges(before.getConfiguration(), next, command);
     }
+    ClusterMetadata result =
+        usesAccountTables(next) ? MetadataTables.convertToTables(next.build()) : next.build();
     if (command.getForbidsNewSecretUrls()
         && Rule.SECRET_URL_CHECK.holdsAt(command.getFeatureVersion())) {
-      SecretUrlRules.rejectNewUrls(state.getConfiguration(), next.getConfiguration());
+      SecretUrlRules.rejectNewUrls(state.getConfiguration(), result.getConfiguration());
     }
-    return next.build().equals(state) ? state : assignVersions(state, next);
+    // The conversion alone gives no provider a new version.
+    ClusterMetadata old = usesAccountTables(result) ? MetadataTables.convertToTables(state) : state;
+    return result.equals(old) ? state : assignVersions(old, result.toBuilder());
+  }
+
+  /** The command that raises the feature version converts the accounts. */
+  public static boolean usesAccountTables(ClusterMetadataOrBuilder state) {
+    return Rule.ACCOUNT_TABLES.holdsAt(state.getConfiguration().getFeatureVersion());
   }
 
   /** The configuration and each changed provider take the new version of the whole state. */

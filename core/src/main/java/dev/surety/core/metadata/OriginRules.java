@@ -7,6 +7,8 @@ import dev.surety.protocol.MetadataCommand;
 import dev.surety.protocol.Origin;
 import dev.surety.protocol.ProviderDefinition;
 import dev.surety.protocol.ProviderOrigins;
+import dev.surety.protocol.SortedTable;
+import dev.surety.protocol.SortedTables;
 import java.util.List;
 
 /** Records the accounts and providers that an operator has set, which no node's file removes. */
@@ -22,6 +24,10 @@ public final class OriginRules {
     return ACCOUNT_PREFIX + account;
   }
 
+  static boolean isAccountKey(String key) {
+    return key.startsWith(ACCOUNT_PREFIX);
+  }
+
   /** {@code state} has the result of {@code command}, which was applied to {@code before}. */
   static void recordOperatorChanges(
       ClusterConfiguration before, ClusterMetadata.Builder state, MetadataCommand command) {
@@ -29,6 +35,7 @@ public final class OriginRules {
       String name = command.getSetProviderAccount().getProvider();
       ProviderOrigins.Builder origins = editOrigins(state, name);
       String key = getAccountKey(command.getSetProviderAccount().getAccount());
+      moveEntryToMap(origins, key);
       setOrigin(origins, key, command.getSetProviderAccount().hasDefinition());
       storeOrigins(state, name, origins);
     } else if (command.hasApplyConfigurationFile()
@@ -76,6 +83,16 @@ public final class OriginRules {
     }
   }
 
+  /** {@link MetadataTables#convertToTables} moves the changed entry back. */
+  private static void moveEntryToMap(ProviderOrigins.Builder origins, String key) {
+    SortedTable table = origins.getAccountEntries();
+    EntryOrigin entry = SortedTables.findValue(table, key, EntryOrigin.parser());
+    if (entry != null) {
+      MetadataTables.setAccountEntries(origins, SortedTables.removeKey(table, key))
+          .putEntries(key, entry);
+    }
+  }
+
   private static ProviderOrigins.Builder editOrigins(ClusterMetadata.Builder state, String name) {
     return state
         .getOrigins()
@@ -85,7 +102,7 @@ public final class OriginRules {
 
   private static void storeOrigins(
       ClusterMetadata.Builder state, String name, ProviderOrigins.Builder origins) {
-    if (origins.getEntriesCount() > 0) {
+    if (origins.getEntriesCount() > 0 || origins.hasAccountEntries()) {
       state.getOriginsBuilder().putProviders(name, origins.build());
     } else if (state.getOrigins().containsProviders(name)) {
       state.getOriginsBuilder().removeProviders(name);

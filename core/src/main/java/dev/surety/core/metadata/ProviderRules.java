@@ -3,6 +3,7 @@ package dev.surety.core.metadata;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import dev.surety.protocol.AccountDefinition;
+import dev.surety.protocol.Accounts;
 import dev.surety.protocol.ApplyConfigurationFile;
 import dev.surety.protocol.CallLimit;
 import dev.surety.protocol.ClusterConfiguration;
@@ -16,6 +17,7 @@ import dev.surety.protocol.ProviderDefinition;
 import dev.surety.protocol.SetProviderAccount;
 import dev.surety.protocol.SetProviderLimits;
 import dev.surety.protocol.SetProviderPaused;
+import dev.surety.protocol.SortedTables;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -158,9 +160,16 @@ final class ProviderRules {
     ProviderDefinition.Builder provider = getProvider(state, command.getProvider());
     if (!command.hasDefinition()) {
       provider.removeAccounts(command.getAccount());
+      if (provider.hasAccountTable()) {
+        Accounts.setTable(
+            provider, SortedTables.removeKey(Accounts.getTable(provider), command.getAccount()));
+      }
       return;
     }
     provider.putAccounts(command.getAccount(), command.getDefinition());
+    if (MetadataRules.usesAccountTables(state)) {
+      Accounts.setTable(provider, Accounts.getTable(provider));
+    }
     if (state.getConfiguration().getSerializedSize() > Limits.MAX_CONFIGURATION_BYTES) {
       throw new InvalidInputException(
           ErrorCode.ERROR_CODE_TOO_LARGE,

@@ -1,6 +1,7 @@
 package dev.surety.core.metadata;
 
 import dev.surety.protocol.AccountDefinition;
+import dev.surety.protocol.Accounts;
 import dev.surety.protocol.ClusterConfiguration;
 import dev.surety.protocol.ErrorCode;
 import dev.surety.protocol.InvalidInputException;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
  * Keeps a scoped token from choosing where secrets go. A reference can name any file or variable of
@@ -25,8 +27,15 @@ final class SecretUrlRules {
     // A removed provider's open obligations are still sent, but its URL is trusted for no other.
     Set<String> newUrls = new TreeSet<>();
     for (boolean includesRemoved : List.of(false, true)) {
-      Set<String> urls = listUrls(next, includesRemoved);
-      urls.removeAll(listUrls(current, includesRemoved));
+      Set<String> urls = new TreeSet<>();
+      for (ProviderDefinition provider : selectProviders(next, includesRemoved)) {
+        streamUrls(provider, streamAffectedAccounts(current, provider)).forEach(urls::add);
+      }
+      for (ProviderDefinition provider : selectProviders(current, includesRemoved)) {
+        streamUrls(provider, Accounts.streamNames(provider))
+            .takeWhile(url -> !urls.isEmpty())
+            .forEach(urls::remove);
+      }
       newUrls.addAll(urls);
     }
     if (!newUrls.isEmpty()) {
@@ -37,24 +46,35 @@ final class SecretUrlRules {
     }
   }
 
-  private static Set<String> listUrls(ClusterConfiguration configuration, boolean includesRemoved) {
-    Set<String> urls = new TreeSet<>();
-    for (ProviderDefinition provider : configuration.getProvidersList()) {
-      if (provider.getRemoved() && !includesRemoved) {
-        continue;
-      }
-      boolean hasSecret = hasSecret(provider.getSettingsMap());
-      String url = provider.getSettingsOrDefault(URL_KEY, "");
-      if (hasSecret) {
-        urls.add(url);
-      }
-      for (AccountDefinition account : provider.getAccountsMap().values()) {
-        if (hasSecret || hasSecret(account.getSettingsMap())) {
-          urls.add(account.getSettingsOrDefault(URL_KEY, url));
-        }
+  private static List<ProviderDefinition> selectProviders(
+      ClusterConfiguration configuration, boolean includesRemoved) {
+    return configuration.getProvidersList().stream()
+        .filter(provider -> includesRemoved || !provider.getRemoved())
+        .toList();
+  }
+
+  /** Omits the accounts that have the same URL and secrets under {@code current}. */
+  private static Stream<String> streamAffectedAccounts(
+      ClusterConfiguration current, ProviderDefinition next) {
+    for (ProviderDefinition old : current.getProvidersList()) {
+      if (old.getName().equals(next.getName())
+          && old.getRemoved() == next.getRemoved()
+          && old.getSettingsMap().equals(next.getSettingsMap())) {
+        return Accounts.listChangedNames(old, next).stream();
       }
     }
-    return urls;
+    return Accounts.streamNames(next);
+  }
+
+  /** Returns the URLs that get a secret. An account that is not listed has the provider's. */
+  private static Stream<String> streamUrls(ProviderDefinition provider, Stream<String> accounts) {
+    boolean hasSecret = hasSecret(provider.getSettingsMap());
+    String url = provider.getSettingsOrDefault(URL_KEY, "");
+    return Stream.concat(
+            Stream.of(AccountDefinition.getDefaultInstance()),
+            accounts.map(name -> Accounts.getAccount(provider, name)))
+        .filter(account -> hasSecret || hasSecret(account.getSettingsMap()))
+        .map(account -> account.getSettingsOrDefault(URL_KEY, url));
   }
 
   private static boolean hasSecret(Map<String, String> settings) {

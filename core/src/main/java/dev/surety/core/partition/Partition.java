@@ -1,6 +1,7 @@
 package dev.surety.core.partition;
 
 import com.google.protobuf.ByteString;
+import dev.surety.core.apply.ConfigurationApplier;
 import dev.surety.core.apply.StateMachine;
 import dev.surety.core.dispatch.EncodedChangesValidator;
 import dev.surety.core.leader.ArchiveBarrier;
@@ -308,7 +309,10 @@ public final class Partition {
           .context
           .batcher()
           .submit(
-              Command.newBuilder().setConfigure(offeredConfiguration),
+              Command.newBuilder()
+                  .setConfigure(
+                      ConfigurationApplier.encodeConfiguration(
+                          getConfiguration(), offeredConfiguration)),
               result -> configuring = false);
     }
     if (!isConfigured()) {

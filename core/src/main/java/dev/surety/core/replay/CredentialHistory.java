@@ -8,6 +8,7 @@ import dev.surety.core.state.StreamKeys;
 import dev.surety.core.state.Table;
 import dev.surety.core.store.Key;
 import dev.surety.protocol.AccountDefinition;
+import dev.surety.protocol.Accounts;
 import dev.surety.protocol.ConfirmCredentials;
 import dev.surety.protocol.OpenObligation;
 import dev.surety.protocol.ProviderDefinition;
@@ -125,7 +126,7 @@ public final class CredentialHistory {
 
   /** An account without settings uses the provider's secrets, which have the empty name. */
   private static String selectSecretOwner(ProviderDefinition provider, String account) {
-    AccountDefinition definition = provider.getAccountsMap().get(account);
+    AccountDefinition definition = Accounts.findAccount(provider, account);
     return definition != null && definition.getSettingsCount() > 0 ? account : "";
   }
 

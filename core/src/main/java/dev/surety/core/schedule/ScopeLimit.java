@@ -3,7 +3,6 @@ package dev.surety.core.schedule;
 import dev.surety.core.effect.ProviderSettings;
 import dev.surety.core.effect.ReplyDeclarations;
 import dev.surety.core.metadata.LimitRules;
-import dev.surety.protocol.AccountDefinition;
 import dev.surety.protocol.CallLimit;
 import dev.surety.protocol.PermitScope;
 import dev.surety.protocol.ProviderDefinition;
@@ -28,12 +27,8 @@ record ScopeLimit(double ratePerSecond, int concurrency, boolean paused) {
     if (!scope.hasAccount()) {
       return of(definition.getLimit(), definition.getPaused());
     }
-    AccountDefinition account =
-        definition.getAccountsOrDefault(scope.getAccount(), AccountDefinition.getDefaultInstance());
     return of(
-        account.hasLimit()
-            ? LimitRules.resolveLimit(account.getLimit(), definition.getAccountLimit())
-            : definition.getAccountLimit(),
+        LimitRules.resolveAccountLimit(definition, scope.getAccount()),
         definition.getPausedAccountsList().contains(scope.getAccount()));
   }
 

@@ -424,7 +424,7 @@ public final class PartitionState {
   /** Must be called between log entries, so that the stored index matches the stored state. */
   public void writeCachedValues() {
     if (headerDirty) {
-      store.put(Table.HEADER.createKey(), header);
+      store.put(Table.HEADER.createKey(), StoredAccounts.removeTables(header));
       headerDirty = false;
     }
     outcomes.writeLastChunk();
@@ -447,8 +447,8 @@ public final class PartitionState {
     OffsetValue index = store.get(Table.APPLIED_INDEX.createKey(), OffsetValue.parser());
     appliedIndex = index == null ? 0 : index.getOffset();
     PartitionHeader stored = store.get(Table.HEADER.createKey(), PartitionHeader.parser());
-    if (stored != null && !stored.equals(header)) {
-      header = stored;
+    if (stored != null && !stored.equals(StoredAccounts.removeTables(header))) {
+      header = StoredAccounts.loadTables(store, stored, header);
     }
     headerDirty = false;
     ArchiveState storedArchive = store.get(Table.ARCHIVE.createKey(), ArchiveState.parser());

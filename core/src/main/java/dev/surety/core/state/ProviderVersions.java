@@ -5,12 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.surety.core.effect.ProviderSettings;
 import dev.surety.core.store.Key;
 import dev.surety.protocol.AccountDefinition;
+import dev.surety.protocol.Accounts;
 import dev.surety.protocol.OpenObligation;
 import dev.surety.protocol.ProviderDefinition;
 import java.util.HexFormat;
 import java.util.Map;
-import java.util.Objects;
-import java.util.stream.Stream;
 
 /**
  * The stored versions of providers, to which obligations are pinned. A version omits its accounts,
@@ -30,32 +29,26 @@ public final class ProviderVersions {
       return;
     }
     // One account remains, because a provider without any accepts every account name.
-    String firstAccount =
-        provider.getAccountsMap().keySet().stream().min(String::compareTo).orElse("");
+    String firstAccount = Accounts.streamNames(provider).findFirst().orElse("");
     ProviderDefinition.Builder stored =
-        provider.toBuilder().clearAccounts().putAllAccounts(selectAccount(provider, firstAccount));
+        provider.toBuilder()
+            .clearAccountTable()
+            .clearAccounts()
+            .putAllAccounts(selectAccount(provider, firstAccount));
     state.store.put(
         key,
         stored
-            .setAccountsVersion(provider.getAccountsCount() > 1 ? configurationVersion : 0)
+            .setAccountsVersion(Accounts.countAccounts(provider) > 1 ? configurationVersion : 0)
             .build());
     ProviderDefinition old = state.findProvider(provider.getName());
     if (old == null) {
       return;
     }
-    Stream.concat(
-            old.getAccountsMap().keySet().stream(), provider.getAccountsMap().keySet().stream())
-        .filter(
-            account ->
-                !Objects.equals(
-                    old.getAccountsMap().get(account), provider.getAccountsMap().get(account)))
-        .forEach(
-            account ->
-                state.store.put(
-                    createAccountKey(provider.getName(), account, configurationVersion),
-                    ProviderDefinition.newBuilder()
-                        .putAllAccounts(selectAccount(old, account))
-                        .build()));
+    for (String account : Accounts.listChangedNames(old, provider)) {
+      state.store.put(
+          createAccountKey(provider.getName(), account, configurationVersion),
+          ProviderDefinition.newBuilder().putAllAccounts(selectAccount(old, account)).build());
+    }
   }
 
   /** Returns a version that may lack every account except {@code account}. */
@@ -102,9 +95,8 @@ public final class ProviderVersions {
 
   private static Map<String, AccountDefinition> selectAccount(
       ProviderDefinition provider, String account) {
-    return provider.containsAccounts(account)
-        ? Map.of(account, provider.getAccountsOrThrow(account))
-        : Map.of();
+    AccountDefinition definition = Accounts.findAccount(provider, account);
+    return definition == null ? Map.of() : Map.of(account, definition);
   }
 
   public static Key createVersionKey(String name, long version) {

@@ -16,6 +16,10 @@ public enum Table {
   HEADER('C'),
   /** Version and provider name to ProviderDefinition. */
   PROVIDER_VERSIONS('P'),
+  /** Provider and account to TableEntry. */
+  ACCOUNTS('6'),
+  /** Revision number to AccountChanges, for the last revisions. */
+  ACCOUNT_REVISIONS('7'),
   /** Processor, version and build id to a ProcessorBuild that has left the header. */
   FORMER_BUILDS('B'),
   /** One ArchiveState. */

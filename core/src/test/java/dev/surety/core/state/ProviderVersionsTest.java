@@ -11,11 +11,14 @@ import dev.surety.protocol.ProviderDefinition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ProviderVersionsTest {
-  @Test
-  void returnsEachAccountAsItWasInEachVersion() {
+  /** From {@code upgradeVersion} on, the partition is sent deltas and stores accounts by key. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 100, Integer.MAX_VALUE})
+  void returnsEachAccountAsItWasInEachVersion(int upgradeVersion) {
     var machine = new StateMachine(new MemoryStore(), 1);
     var random = new Random(1);
     ProviderDefinition.Builder provider = ProviderDefinition.newBuilder().setName("p");
@@ -35,7 +38,13 @@ class ProviderVersionsTest {
       versions.add(provider.build());
       ConfigurationApplier.applyConfiguration(
           machine.getState(),
-          ClusterConfiguration.newBuilder().setVersion(version).addProviders(provider).build(),
+          ConfigurationApplier.encodeConfiguration(
+              machine.getState().getConfiguration(),
+              ClusterConfiguration.newBuilder()
+                  .setVersion(version)
+                  .setFeatureVersion(version >= upgradeVersion ? 3 : 2)
+                  .addProviders(provider)
+                  .build()),
           0);
     }
 

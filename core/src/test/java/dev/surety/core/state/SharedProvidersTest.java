@@ -15,13 +15,14 @@ import dev.surety.protocol.CommandBatch;
 import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.ProviderDefinition;
 import dev.surety.protocol.SharedProviders;
+import dev.surety.protocol.SortedTable;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 class SharedProvidersTest {
   private static final CommandBatch BATCH =
       CommandBatch.newBuilder()
-          .setFeatureVersion(FeatureVersions.LATEST)
+          .setFeatureVersion(FeatureVersions.SECOND)
           .addCommands(
               Command.newBuilder()
                   .setConfigure(
@@ -31,7 +32,7 @@ class SharedProvidersTest {
                           .addProviders(createProvider("chat", 5_000))
                           .addProviders(createProvider("last", 1))
                           .addProviders(createProvider("mail", 100))
-                          .setFeatureVersion(FeatureVersions.LATEST)))
+                          .setFeatureVersion(FeatureVersions.SECOND)))
           .build();
 
   @Test
@@ -44,6 +45,26 @@ class SharedProvidersTest {
     assertThat(applyAsFollower(new MemoryStore()).getState().getCurrentProvider("chat"))
         .isSameAs(provider);
     assertThat(new StateMachine(store, 2).getState().getCurrentProvider("chat")).isSameAs(provider);
+  }
+
+  @Test
+  void replicasShareTheChunksOfAnAccountTable() {
+    CommandBatch.Builder batch = BATCH.toBuilder().setFeatureVersion(FeatureVersions.LATEST);
+    batch.getCommandsBuilder(0).getConfigureBuilder().setFeatureVersion(FeatureVersions.LATEST);
+    var store = new MemoryStore();
+    var first = new StateMachine(store, 1);
+    first.applyBatch(1, batch.build(), StateObserver.NONE);
+    first.flushChanges();
+
+    SortedTable table = first.getState().getCurrentProvider("chat").getAccountTable();
+    assertThat(
+            new StateMachine(store, 2)
+                .getState()
+                .getCurrentProvider("chat")
+                .getAccountTable()
+                .getChunksList())
+        .isNotEmpty()
+        .zipSatisfy(table.getChunksList(), (own, other) -> assertThat(own).isSameAs(other));
   }
 
   @Test

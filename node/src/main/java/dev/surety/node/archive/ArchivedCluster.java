@@ -4,6 +4,7 @@ import dev.surety.archive.Archive;
 import dev.surety.archive.RestoreReader;
 import dev.surety.archive.proto.Cut;
 import dev.surety.archive.proto.History;
+import dev.surety.core.apply.ConfigurationApplier;
 import dev.surety.core.metadata.Groups;
 import dev.surety.core.metadata.MetadataRules;
 import dev.surety.node.cluster.MetadataReplica;
@@ -24,7 +25,6 @@ import java.util.Comparator;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.function.BinaryOperator;
 
 /**
  * The cluster as a history's cuts describe it.
@@ -62,7 +62,13 @@ public record ArchivedCluster(
           }
           for (Command command : CommandBatch.parseFrom(entry.getData()).getCommandsList()) {
             if (command.hasConfigure()) {
-              configurations.merge(group, command.getConfigure(), BinaryOperator.maxBy(AGE_ORDER));
+              // The command has only the accounts that differ from the partition's.
+              configurations.computeIfPresent(
+                  group,
+                  (_, old) ->
+                      Objects.requireNonNullElse(
+                          ConfigurationApplier.findNextConfiguration(old, command.getConfigure()),
+                          old));
             }
           }
         });

@@ -6,6 +6,7 @@ import dev.surety.core.time.ClusterClock;
 import dev.surety.node.Messages;
 import dev.surety.node.PeerServices;
 import dev.surety.protocol.ClusterMetadata;
+import dev.surety.protocol.DeltaBaseException;
 import dev.surety.protocol.Gossip;
 import dev.surety.protocol.Member;
 import dev.surety.protocol.NodeStatus;
@@ -19,6 +20,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
@@ -38,6 +40,7 @@ public final class Gossiper {
   private final Set<String> unlistedIds = ConcurrentHashMap.newKeySet();
 
   private final Set<String> divergedIds = ConcurrentHashMap.newKeySet();
+  private final AtomicBoolean needsWholeMetadata = new AtomicBoolean();
   private final Map<String, String> learnedAddresses = new HashMap<>();
 
   public Gossiper(
@@ -76,7 +79,9 @@ public final class Gossiper {
       NodeStatus status, Consumer<Map<String, CompletableFuture<byte[]>>> onSent) {
     view.recordStatus(status);
     clock.updateEstimate(isSoleVoter());
-    byte[] request = Gossip.newBuilder().setStatus(status).build().toByteArray();
+    boolean acceptsDeltas = !needsWholeMetadata.getAndSet(false);
+    byte[] request =
+        Gossip.newBuilder().setStatus(status).setAcceptsDeltas(acceptsDeltas).build().toByteArray();
     List<CompletableFuture<Void>> exchanges = new ArrayList<>();
     Map<String, CompletableFuture<byte[]>> replies = new HashMap<>();
     Set<String> recipientIds = new HashSet<>(peerIds);
@@ -117,19 +122,23 @@ public final class Gossiper {
     if (reply.hasStatus()) {
       view.recordStatus(reply.getStatus());
     }
-    boolean hasOwnCluster = reply.hasMetadata() && isOwnCluster(peerId, reply.getMetadata());
-    if (hasOwnCluster && RecoveryHistory.haveDiverged(copy.get(), reply.getMetadata())) {
+    ClusterMetadata metadata;
+    try {
+      metadata = copy.recentVersions.decodeMetadata(reply.getMetadata());
+    } catch (DeltaBaseException e) {
+      needsWholeMetadata.set(true);
+      return CompletableFuture.failedFuture(e);
+    }
+    boolean hasOwnCluster = reply.hasMetadata() && isOwnCluster(peerId, metadata);
+    if (hasOwnCluster && RecoveryHistory.haveDiverged(copy.get(), metadata)) {
       divergedIds.add(peerId);
       copy.checkDivergedPeers(
-          divergedIds,
-          reply.getMetadata(),
-          view.matchRecoveries(copy.get()),
-          awaitsRestore.getAsBoolean());
+          divergedIds, metadata, view.matchRecoveries(copy.get()), awaitsRestore.getAsBoolean());
     } else {
       divergedIds.remove(peerId);
     }
     return hasOwnCluster
-        ? copy.offerPeerMetadata(reply.getMetadata())
+        ? copy.offerPeerMetadata(metadata)
         : CompletableFuture.completedFuture(null);
   }
 
@@ -143,7 +152,8 @@ public final class Gossiper {
   }
 
   private CompletableFuture<byte[]> answerGossip(String senderId, byte[] bytes) {
-    NodeStatus sender = Messages.parseMessage(Gossip.parser(), bytes).getStatus();
+    Gossip request = Messages.parseMessage(Gossip.parser(), bytes);
+    NodeStatus sender = request.getStatus();
     view.recordStatus(sender);
     Gossip.Builder reply = Gossip.newBuilder().setClock(clock.readLocalClocks());
     NodeStatus own = view.getStatus(options.getNodeId());
@@ -156,7 +166,10 @@ public final class Gossiper {
             || (sender.hasRecoveryId()
                 && sender.getRecoveryId() != RecoveryHistory.computeHistoryId(metadata));
     if (mayHaveDiverged || metadata.getVersion() > sender.getMetadataVersion()) {
-      reply.setMetadata(metadata);
+      reply.setMetadata(
+          request.getAcceptsDeltas() && !mayHaveDiverged
+              ? copy.recentVersions.encodeMetadata(metadata, sender.getMetadataVersion())
+              : metadata);
     }
     if ((mayHaveDiverged || metadata.getVersion() < sender.getMetadataVersion())
         && sender.getClusterId().equals(metadata.getConfiguration().getClusterId())) {

@@ -3,11 +3,13 @@ package dev.surety.node.cluster;
 import dev.surety.core.metadata.DeclarationGate;
 import dev.surety.core.metadata.Groups;
 import dev.surety.core.metadata.MetadataRules;
+import dev.surety.core.metadata.MetadataTables;
 import dev.surety.node.Messages;
 import dev.surety.node.MetadataService;
 import dev.surety.node.PeerServices;
 import dev.surety.node.Replica;
 import dev.surety.protocol.ClusterMetadata;
+import dev.surety.protocol.DeltaBaseException;
 import dev.surety.protocol.ErrorCode;
 import dev.surety.protocol.MetadataCommand;
 import dev.surety.protocol.MetadataResponse;
@@ -93,13 +95,35 @@ public final class MetadataClient implements MetadataService {
           .setFollowsRecovery(
               copy.get().getConfiguration().getRecoveryCount() > startRecoveryCount);
     }
-    return sendUntil(sent.build().toByteArray(), System.nanoTime() + RETRY_TIMEOUT_NS)
-        .thenCompose(this::adoptResult);
+    long deadlineNs = System.nanoTime() + RETRY_TIMEOUT_NS;
+    ClusterMetadata base = copy.getNewest();
+    if (MetadataRules.usesAccountTables(base)) {
+      sent.setDeltaBaseVersion(base.getVersion());
+    }
+    return sendUntil(sent.build().toByteArray(), deadlineNs)
+        .thenCompose(
+            response -> {
+              try {
+                return adoptResult(decodeResponse(base, response));
+              } catch (DeltaBaseException _) {
+                // Another history has the same version. Repeating a command has no further effect.
+                return sendUntil(sent.clearDeltaBaseVersion().build().toByteArray(), deadlineNs)
+                    .thenCompose(whole -> adoptResult(decodeResponse(base, whole)));
+              }
+            });
+  }
+
+  private static MetadataResponse decodeResponse(ClusterMetadata base, MetadataResponse response) {
+    return response.hasMetadata()
+        ? response.toBuilder()
+            .setMetadata(MetadataTables.decodeDeltas(base, response.getMetadata()))
+            .build()
+        : response;
   }
 
   /** Fails unless this node leads, so that the decision of a deposed leader has no effect. */
   CompletableFuture<MetadataResponse> proposeLocally(MetadataCommand command) {
-    return proposeCommand(command.toByteArray()).thenCompose(this::adoptResult);
+    return proposeCommand(command).thenCompose(this::adoptResult);
   }
 
   @Override
@@ -157,11 +181,22 @@ public final class MetadataClient implements MetadataService {
         .exceptionally(_ -> MetadataReplica.NOT_LEADER);
   }
 
-  private CompletableFuture<byte[]> serveCommand(String senderId, byte[] command) {
-    return proposeCommand(command).thenApply(MetadataResponse::toByteArray);
+  private CompletableFuture<byte[]> serveCommand(String senderId, byte[] bytes) {
+    MetadataCommand command = Messages.parseMessage(MetadataCommand.parser(), bytes);
+    long baseVersion = command.getDeltaBaseVersion();
+    return proposeCommand(command.toBuilder().clearDeltaBaseVersion().build())
+        .thenApply(response -> encodeResponse(response, baseVersion).toByteArray());
   }
 
-  private CompletableFuture<MetadataResponse> proposeCommand(byte[] command) {
+  private MetadataResponse encodeResponse(MetadataResponse response, long baseVersion) {
+    return response.hasMetadata()
+        ? response.toBuilder()
+            .setMetadata(copy.recentVersions.encodeMetadata(response.getMetadata(), baseVersion))
+            .build()
+        : response;
+  }
+
+  private CompletableFuture<MetadataResponse> proposeCommand(MetadataCommand command) {
     return replicas.getReplica(Groups.METADATA) instanceof MetadataReplica replica
         ? replica.proposeCommand(command)
         : CompletableFuture.completedFuture(MetadataReplica.NOT_LEADER);

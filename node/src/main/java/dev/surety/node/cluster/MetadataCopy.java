@@ -4,14 +4,9 @@ import dev.surety.core.metadata.MetadataRules;
 import dev.surety.core.metadata.RecoveryHistory;
 import dev.surety.core.metadata.RestoreRules;
 import dev.surety.node.FailureHandler;
-import dev.surety.node.storage.CorruptStateException;
-import dev.surety.node.storage.StorageFiles;
 import dev.surety.protocol.ClusterMetadata;
 import dev.surety.protocol.NewerFeatureException;
-import dev.surety.raft.wal.PreallocatedFile;
 import java.io.IOException;
-import java.nio.file.FileSystemException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,9 +41,11 @@ public final class MetadataCopy implements AutoCloseable {
     void checkAdoption(ClusterMetadata own, ClusterMetadata next) throws IOException;
   }
 
+  final RecentMetadata recentVersions = new RecentMetadata();
+
   private final String nodeId;
   private final Path file;
-  private final PreallocatedFile storedCopy;
+  private final MetadataFile storedCopy;
   private final Check check;
   private final FailureHandler failures;
   private final List<Consumer<ClusterMetadata>> listeners = new ArrayList<>();
@@ -62,10 +59,11 @@ public final class MetadataCopy implements AutoCloseable {
       throws IOException {
     this.nodeId = nodeId;
     this.file = file;
-    storedCopy = new PreallocatedFile(file);
+    storedCopy = new MetadataFile(file);
     this.check = check;
     this.failures = failures;
-    published = readFile(file);
+    published = storedCopy.readMetadata();
+    recentVersions.addVersion(published);
     MetadataRules.requireSupported(published);
     newest = new AtomicReference<>(published);
     var _ =
@@ -104,6 +102,7 @@ public final class MetadataCopy implements AutoCloseable {
       failures.failNode("Cannot adopt the cluster's metadata", e);
       return CompletableFuture.failedFuture(e);
     }
+    recentVersions.addVersion(metadata);
     newest.accumulateAndGet(
         metadata, (one, other) -> one.getVersion() >= other.getVersion() ? one : other);
     try {
@@ -159,7 +158,7 @@ public final class MetadataCopy implements AutoCloseable {
     return published;
   }
 
-  /** See {@link PreallocatedFile#finishStart}. */
+  /** See {@link MetadataFile#finishStart}. */
   public void finishStart() {
     storedCopy.finishStart();
   }
@@ -189,24 +188,11 @@ public final class MetadataCopy implements AutoCloseable {
     }
     try {
       check.checkAdoption(published, next);
-      storedCopy.writeBody(next.toByteArray());
+      storedCopy.writeMetadata(next);
       published = next;
       listeners.forEach(listener -> listener.accept(next));
     } catch (IOException | RuntimeException e) {
       failures.failNode("Cannot adopt the cluster's metadata", e);
     }
-  }
-
-  private static ClusterMetadata readFile(Path file) throws IOException {
-    try {
-      if (Files.exists(file)) {
-        return StorageFiles.readMessage(file, ClusterMetadata.parser());
-      }
-    } catch (FileSystemException e) {
-      throw e; // The file could not be opened, which is no damage.
-    } catch (CorruptStateException | IOException e) {
-      LOG.atWarn().addKeyValue("cause", e.getMessage()).log("Fetching the metadata again");
-    }
-    return ClusterMetadata.getDefaultInstance();
   }
 }

@@ -2,6 +2,7 @@ package dev.surety.node.cluster;
 
 import dev.surety.core.metadata.DeclarationGate;
 import dev.surety.core.metadata.MetadataRules;
+import dev.surety.core.metadata.MetadataTables;
 import dev.surety.core.metadata.RecoveryProposals;
 import dev.surety.core.port.Clock;
 import dev.surety.core.schedule.IssuerLease;
@@ -60,9 +61,8 @@ public final class MetadataReplica implements Replica {
     this.observer = observer;
   }
 
-  CompletableFuture<MetadataResponse> proposeCommand(byte[] data) {
-    MetadataCommand.Builder command =
-        Messages.parseMessage(MetadataCommand.parser(), data).toBuilder();
+  CompletableFuture<MetadataResponse> proposeCommand(MetadataCommand received) {
+    MetadataCommand.Builder command = received.toBuilder();
     Member member = command.getAnnounceMember();
     synchronized (proposalLock) {
       long term = getStatus().getTerm();
@@ -248,8 +248,8 @@ public final class MetadataReplica implements Replica {
 
   private synchronized void setState(ClusterMetadata next, long index) {
     MetadataRules.requireSupported(next);
-    state = next;
+    state = MetadataTables.internTables(next);
     appliedIndex = index;
-    copy.offerMetadata(next);
+    copy.offerMetadata(state);
   }
 }

@@ -5,6 +5,7 @@ import dev.surety.connectors.ConnectorRegistry;
 import dev.surety.connectors.ProviderEntries;
 import dev.surety.core.metadata.DeclarationGate;
 import dev.surety.core.metadata.MetadataRules;
+import dev.surety.core.metadata.MetadataTables;
 import dev.surety.node.MetadataService;
 import dev.surety.node.RequestRouter;
 import dev.surety.protocol.ApplyConfigurationFile;
@@ -91,7 +92,8 @@ public record ProviderUpdater(MetadataService metadata, RequestRouter router) {
 
   private CompletableFuture<MetadataResponse> mergeFile(
       ClusterMetadata current, String nodeId, ConfigurationFile file) {
-    var merge = new ConfigurationMerge(current, nodeId, file, List.of());
+    ClusterMetadata maps = MetadataTables.convertToMaps(current);
+    var merge = new ConfigurationMerge(maps, nodeId, file, List.of());
     ApplyConfigurationFile command = merge.createCommand();
     return checkOmitted(
         command.getMerge().getRemovedProvidersList(),
@@ -99,7 +101,7 @@ public record ProviderUpdater(MetadataService metadata, RequestRouter router) {
           if (inUse.isEmpty()) {
             return submitMerge(merge, command);
           }
-          var retaining = new ConfigurationMerge(current, nodeId, file, inUse);
+          var retaining = new ConfigurationMerge(maps, nodeId, file, inUse);
           return submitMerge(retaining, retaining.createCommand());
         });
   }

@@ -323,7 +323,8 @@ components:
         version: {type: integer}
         paused: {type: boolean}
         paused_accounts: {$ref: "#/components/schemas/Strings"}
-        accounts: {$ref: "#/components/schemas/Strings"}
+        account_count: {type: integer}
+        accounts: {type: [array, "null"], items: {type: string}, description: "Null if there are over 1,000. listAccounts lists any number"}
         removed: {type: boolean}
         limit: {$ref: "#/components/schemas/Limit"}
         account_limit: {$ref: "#/components/schemas/Limit"}
@@ -937,6 +938,33 @@ paths:
   /v1/providers/{provider}/resume:
     parameters: [*provider]
     post: {operationId: resumeProvider, summary: End a provider's pause, x-scope: admin, responses: *providerResponses}
+  /v1/providers/{provider}/accounts:
+    parameters: [*provider]
+    get:
+      operationId: listAccounts
+      summary: A provider's accounts, in the order of their names
+      x-scope: read
+      parameters: [{name: prefix, in: query, description: Only accounts whose name starts with this text, schema: {type: string}}, *limit, *pageToken]
+      responses:
+        "200":
+          description: One page
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [accounts, next_page_token]
+                properties:
+                  accounts:
+                    type: array
+                    items:
+                      type: object
+                      required: [name, paused, limit]
+                      properties:
+                        name: {type: string}
+                        paused: {type: boolean}
+                        limit: {$ref: "#/components/schemas/Limit"}
+                  next_page_token: {type: [string, "null"]}
+        default: *problem
   /v1/providers/{provider}/accounts/{account}/pause:
     parameters: &account [*provider, {$ref: "#/components/parameters/account"}]
     post: {operationId: pauseAccount, summary: Stop the calls of one account, x-scope: admin, responses: *providerResponses}

@@ -164,7 +164,7 @@ class MetadataReplicaTest implements Replica.Observer {
   }
 
   private void proposeCommand(MetadataCommand.Builder command) {
-    replica.proposeCommand(command.build().toByteArray());
+    replica.proposeCommand(command.build());
   }
 
   /** Returns the members after the commit. */

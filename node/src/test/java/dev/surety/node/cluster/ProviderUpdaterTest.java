@@ -12,6 +12,7 @@ import dev.surety.core.metadata.MetadataRules;
 import dev.surety.node.MetadataService;
 import dev.surety.node.RequestRouter;
 import dev.surety.protocol.AccountDefinition;
+import dev.surety.protocol.Accounts;
 import dev.surety.protocol.ApplyConfigurationFile;
 import dev.surety.protocol.CallLimit;
 import dev.surety.protocol.ClusterConfiguration;
@@ -546,6 +547,7 @@ class ProviderUpdaterTest implements MetadataService, RequestRouter {
   private ProviderDefinition getProvider(String name) {
     return state.getConfiguration().getProvidersList().stream()
         .filter(provider -> provider.getName().equals(name))
+        .map(Accounts::convertToMap)
         .findAny()
         .orElseThrow();
   }

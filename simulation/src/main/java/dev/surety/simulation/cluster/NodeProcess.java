@@ -131,6 +131,8 @@ final class NodeProcess implements Clock {
   }
 
   void offerConfiguration(ClusterConfiguration configuration) {
+    cluster.endpoints.recordConfiguration(configuration);
+    partitions.forEach(partition -> cluster.endpoints.checkAccounts(partition.getConfiguration()));
     permits.applyConfiguration(configuration);
     partitions.forEach(partition -> partition.offerConfiguration(configuration));
   }

@@ -2,6 +2,9 @@ package dev.surety.simulation.cluster;
 
 import dev.surety.core.effect.ProviderSettings;
 import dev.surety.core.state.PartitionState;
+import dev.surety.protocol.AccountDefinition;
+import dev.surety.protocol.Accounts;
+import dev.surety.protocol.ClusterConfiguration;
 import dev.surety.protocol.OpenObligation;
 import dev.surety.protocol.ProviderDefinition;
 import java.util.HashMap;
@@ -14,7 +17,11 @@ import java.util.Map;
  * knows nothing of the others' keys. A token has the form ACCOUNT/SECRET.
  */
 final class SimulatedEndpoints {
+  /** The account of every simulated obligation. */
+  private static final String ACCOUNT = "";
+
   private final SimulatedCluster cluster;
+  private final Map<Long, ClusterConfiguration> configurationsByVersion = new HashMap<>();
   private final Map<List<String>, SimulatedProvider> endpoints = new LinkedHashMap<>();
   private final Map<String, Long> refusalEndsNs = new HashMap<>();
 
@@ -45,15 +52,34 @@ final class SimulatedEndpoints {
         && cluster.timeline.getNowNs() < refusalEndsNs.getOrDefault(provider.getName(), 0L);
   }
 
-  /** Selects another URL, another account, or a new secret of the same account. */
+  /**
+   * Selects another URL, another account, or a new secret of the same account. Every second version
+   * sets the value in the entry of the obligations' account, and not for the whole provider.
+   */
   void changeSettings(ProviderDefinition.Builder provider) {
     String name = Long.toString(provider.getVersion());
-    switch (cluster.timeline.random.nextInt(3)) {
-      case 0 -> provider.putSettings("url", name);
-      case 1 -> provider.putSettings("token", name + "/");
-      default ->
-          provider.putSettings("token", getEndpointId(provider.build()).getLast() + "/" + name);
+    int kind = cluster.timeline.random.nextInt(3);
+    String key = kind == 0 ? "url" : "token";
+    String value =
+        switch (kind) {
+          case 0 -> name;
+          case 1 -> name + "/";
+          default -> getEndpointId(provider.build()).getLast() + "/" + name;
+        };
+    Map<String, AccountDefinition> accounts =
+        new HashMap<>(Accounts.listAccounts(provider.build()));
+    AccountDefinition.Builder account = Accounts.getAccount(provider, ACCOUNT).toBuilder();
+    if (provider.getVersion() % 2 == 0) {
+      account.putSettings(key, value);
+    } else {
+      account.removeSettings(key);
+      provider.putSettings(key, value);
     }
+    accounts.compute(ACCOUNT, (_, _) -> account.getSettingsCount() > 0 ? account.build() : null);
+    // Unused accounts make a stored version omit the others, and a delta add and remove keys.
+    accounts.put("unused-" + name, account.build());
+    accounts.remove("unused-" + (provider.getVersion() - 3));
+    provider.clearAccountTable().clearAccounts().putAllAccounts(accounts);
   }
 
   /** The current endpoint accepts only its newest secret. */
@@ -62,7 +88,7 @@ final class SimulatedEndpoints {
         .anyMatch(
             current ->
                 getEndpointId(current).equals(getEndpointId(used))
-                    && !ProviderSettings.haveSameSettings(used, current, ""));
+                    && !ProviderSettings.haveSameSettings(used, current, ACCOUNT));
   }
 
   /** Whether an operator who knows the accounts would repin {@code obligation} now. */
@@ -71,11 +97,28 @@ final class SimulatedEndpoints {
         && isRevoked(state.getProvider(obligation));
   }
 
+  void recordConfiguration(ClusterConfiguration published) {
+    configurationsByVersion.put(published.getVersion(), published);
+  }
+
+  /** Requires that the deltas and the stored keys have given a replica the published accounts. */
+  void checkAccounts(ClusterConfiguration applied) {
+    ClusterConfiguration published = configurationsByVersion.get(applied.getVersion());
+    for (int index = 0; published != null && index < published.getProvidersCount(); index++) {
+      PromiseChecker.require(
+          Accounts.listChangedNames(published.getProviders(index), applied.getProviders(index))
+              .isEmpty(),
+          "a replica has other accounts than its configuration version",
+          applied.getVersion());
+    }
+  }
+
   private static List<String> getEndpointId(ProviderDefinition provider) {
-    String token = provider.getSettingsOrDefault("token", "/");
+    Map<String, String> settings = ProviderSettings.getSettings(provider, ACCOUNT);
+    String token = settings.getOrDefault("token", "/");
     return List.of(
         provider.getName(),
-        provider.getSettingsOrDefault("url", ""),
+        settings.getOrDefault("url", ""),
         token.substring(0, token.indexOf('/')));
   }
 

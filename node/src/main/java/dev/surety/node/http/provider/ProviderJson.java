@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import dev.surety.core.schedule.ProviderStatus;
 import dev.surety.node.http.ClusterStatistics;
 import dev.surety.node.http.Json;
+import dev.surety.protocol.Accounts;
 import dev.surety.protocol.CallLimit;
 import dev.surety.protocol.Contract;
 import dev.surety.protocol.ProviderDefinition;
@@ -11,10 +12,12 @@ import dev.surety.protocol.Rate;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
-import java.util.TreeSet;
 
 /** Renders a provider. Its settings are omitted, because a URL can contain a secret. */
 public final class ProviderJson {
+  /** More accounts are only listed in pages. */
+  private static final int MAX_INLINE_ACCOUNT_COUNT = 1000;
+
   private ProviderJson() {}
 
   static void writeDefinition(JsonGenerator json, ProviderDefinition provider) throws IOException {
@@ -23,7 +26,13 @@ public final class ProviderJson {
     json.writeNumberField("version", provider.getVersion());
     json.writeBooleanField("paused", provider.getPaused());
     Json.writeStrings(json, "paused_accounts", provider.getPausedAccountsList());
-    Json.writeStrings(json, "accounts", new TreeSet<>(provider.getAccountsMap().keySet()));
+    int accountCount = Accounts.countAccounts(provider);
+    json.writeNumberField("account_count", accountCount);
+    if (accountCount <= MAX_INLINE_ACCOUNT_COUNT) {
+      Json.writeStrings(json, "accounts", Accounts.streamNames(provider).toList());
+    } else {
+      json.writeNullField("accounts"); // A part of the list would look like all of it.
+    }
     json.writeBooleanField("removed", provider.getRemoved());
     Json.writeObject(json, "limit", true, provider.getLimit(), ProviderJson::writeLimit);
     Json.writeObject(
@@ -90,7 +99,7 @@ public final class ProviderJson {
                     false));
   }
 
-  private static void writeLimit(JsonGenerator json, CallLimit limit) throws IOException {
+  static void writeLimit(JsonGenerator json, CallLimit limit) throws IOException {
     Rate rate = limit.getRate();
     Json.writeText(json, "rate", limit.hasRate() ? CallLimits.formatRate(rate) : "");
     json.writeObjectField("per_second", limit.hasRate() ? CallLimits.getPerSecond(rate) : null);

@@ -41,6 +41,8 @@ public final class ProviderRoutes {
   public List<Route> listRoutes() {
     return List.of(
         Route.get("/v1/providers", Access.READ, this::listProviders, "partial"),
+        Route.get(
+            PATH + "/accounts", Access.READ, this::listAccounts, "prefix", "limit", "page_token"),
         Route.post(PATH + "/pause", Access.ADMIN, exchange -> setPaused(exchange, true)),
         Route.post(PATH + "/resume", Access.ADMIN, exchange -> setPaused(exchange, false)),
         Route.post(ACCOUNT_PATH + "/pause", Access.ADMIN, exchange -> setPaused(exchange, true)),
@@ -81,6 +83,10 @@ public final class ProviderRoutes {
                 json.writeBooleanField("complete", statistics.isComplete());
               });
         });
+  }
+
+  private void listAccounts(Exchange exchange) {
+    AccountListing.sendPage(exchange, getProvider(exchange, api.getMetadata()));
   }
 
   static MetadataCommand.Builder createCommand(Exchange exchange) {

@@ -1,0 +1,31 @@
+package dev.surety.simulation.mutant;
+
+import static dev.surety.simulation.mutant.Detector.WRONG_RESULT;
+
+import java.util.List;
+
+class AccountMutantTest extends MutantTest {
+  @Override
+  List<Mutant> listMutants() {
+    return List.of(
+        new Mutant(
+            "VERIFYING_LOOKUP_OMITS_THE_ACCOUNT",
+            "core.effect.ProviderSettings",
+            "source.getAccountTable()",
+            "pinned.getAccountTable()",
+            Detector.runTest("core.AccountChangeTest#replacedSettingsHaveTheSourcesAccounts")),
+        new Mutant(
+            "PIN_FOLLOWS_A_CHANGED_ACCOUNT",
+            "core.state.ProviderVersions",
+            "Accounts.listChangedNames(old, provider)",
+            "Accounts.listChangedNames(provider, provider)",
+            Detector.simulate(WRONG_RESULT)),
+        new Mutant(
+            "REMOVED_ACCOUNT_STAYS_STORED",
+            "core.state.StoredAccounts",
+            "state.store.delete(createAccountKey(keys, account));",
+            "",
+            Detector.runTest(
+                "core.state.StoredAccountsTest#followerAndRestartedReplicaHaveTheLeadersAccountsAcrossAnUpgrade")));
+  }
+}
