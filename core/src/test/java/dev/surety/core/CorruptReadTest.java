@@ -88,8 +88,13 @@ class CorruptReadTest {
         request.setRead(ReadRequest.newBuilder().setLimit(1).setWaitMs(5000)).build(),
         responses::add);
     fixture.runUntilIdle();
+    // A stream's newest record is cached, so the tail must read an older one.
+    AppendRequest.Builder append =
+        AppendRequest.newBuilder()
+            .addEvents(createEvent("a", "x"))
+            .addEvents(createEvent("b", "x"));
     fixture.partition.handleRequest(
-        request.setAppend(AppendRequest.newBuilder().addEvents(createEvent("a", "x"))).build(),
+        request.setAppend(append).build(),
         response -> {
           fixture.partition.flushChanges();
           corruptKey(fixture, Table.RECORDS, 0);

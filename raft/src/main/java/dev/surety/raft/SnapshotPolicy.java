@@ -7,13 +7,27 @@ import java.time.Duration;
  *
  * @param logBytes a replica takes a snapshot once it has logged this much since its last one, which
  *     bounds the replay after a restart
+ * @param minAge until its last snapshot is this old, a replica may log {@link #MAX_LOG_FACTOR}
+ *     times as much, because each snapshot forces a flush
  * @param maxAge a replica with any entry after its last snapshot takes one after this long
  * @param retainedLogBytes the size of the node's write-ahead log above which entries that snapshots
  *     cover are deleted; until then a lagging follower catches up from the log
  * @param installBytesPerSecond the node's limit for sending and receiving snapshots
  */
 public record SnapshotPolicy(
-    long logBytes, Duration maxAge, long retainedLogBytes, long installBytesPerSecond) {
+    long logBytes,
+    Duration minAge,
+    Duration maxAge,
+    long retainedLogBytes,
+    long installBytesPerSecond) {
+  public static final int MAX_LOG_FACTOR = 4;
+
   public static final SnapshotPolicy DEFAULT =
-      new SnapshotPolicy(8L << 20, Duration.ofMinutes(5), 512L << 20, 100L << 20);
+      new SnapshotPolicy(
+          8L << 20, Duration.ofSeconds(10), Duration.ofMinutes(5), 512L << 20, 100L << 20);
+
+  public SnapshotPolicy(
+      long logBytes, Duration maxAge, long retainedLogBytes, long installBytesPerSecond) {
+    this(logBytes, Duration.ZERO, maxAge, retainedLogBytes, installBytesPerSecond);
+  }
 }

@@ -241,6 +241,16 @@ class ReplicationTest extends ClusterTestBase {
   }
 
   @Test
+  void snapshotWithinTheMinimumAgeNeedsFourTimesTheLog() throws Exception {
+    Duration hour = Duration.ofHours(1);
+    cluster.policy = new SnapshotPolicy(16 << 10, hour, hour, 1 << 20, 100 << 20);
+    cluster.startNode("a", List.of("a"), StartMode.CHECKED);
+    cluster.commitEntries(80, 1 << 10);
+    waitUntil("a snapshot is taken", () -> cluster.getListener("a").savedEntryCount > 0);
+    assertThat(cluster.getListener("a").savedEntryCount).isGreaterThan(40);
+  }
+
+  @Test
   void replacesDeadVoterAndMovesLeadershipUnderLoad() throws Exception {
     cluster.policy = SMALL_LOG;
     cluster.startNodes("a", "b", "c");

@@ -3,6 +3,7 @@ package dev.surety.core.state;
 import dev.surety.core.memory.PartitionMemory;
 import dev.surety.core.store.BufferedStore;
 import dev.surety.protocol.StreamHead;
+import dev.surety.protocol.StreamRecord;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -12,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A write-back cache of stream heads, which nearly every command reads and changes. Only the heads
  * in active use are parsed. A parsed head is about ten objects, which the garbage collector would
- * copy and promote, so the others are one array each.
+ * copy and promote, so the others are one array each. A parsed head also has its stream's newest
+ * record, which is the one that the next step of an event reads.
  */
 final class HeadCache {
   private static final int MAX_PARSED_BYTES = 4 << 20;
@@ -21,16 +23,24 @@ final class HeadCache {
   private static final int MAX_IDLE_COUNT = 32;
 
   private static final int PARSED_OVERHEAD_BYTES = 1024;
+  private static final int MAX_RECORD_BYTES = 2048;
+
+  /** Parsed attributes take many times their encoded size. */
+  private static final int MAX_RECORD_ATTRIBUTE_COUNT = 8;
+
   private static final int MAX_ENCODED_BYTES = 8 << 20;
   private static final int ENCODED_OVERHEAD_BYTES = 96;
 
   private static final class ParsedHead {
     final StreamKeys keys;
     StreamHead head = StreamHead.getDefaultInstance();
+    @Nullable StreamRecord newestRecord;
+    int byteCount;
 
     /** The store and the encoded heads have an older value. */
     boolean dirty;
 
+    /** It is in {@link HeadCache#idleHeads}, and has not been evicted. */
     boolean queued;
 
     ParsedHead(StreamKeys keys) {
@@ -43,11 +53,12 @@ final class HeadCache {
   private final LinkedHashMap<String, ParsedHead> parsedHeads = new LinkedHashMap<>();
 
   /** The parsed heads that were last seen without pending work, oldest first. */
-  private final Deque<String> idleStreams = new ArrayDeque<>();
+  private final Deque<ParsedHead> idleHeads = new ArrayDeque<>();
 
   /** In insertion order, so that a hit writes no reference in the old generation. */
   private final LinkedHashMap<String, byte[]> encodedHeads = new LinkedHashMap<>();
 
+  private @Nullable ParsedHead lastUsed;
   private long parsedBytes;
   private long encodedBytes;
 
@@ -56,9 +67,14 @@ final class HeadCache {
     this.store = store;
   }
 
+  StreamKeys getKeys(String stream) {
+    ParsedHead parsed = findParsedHead(stream);
+    return parsed == null ? new StreamKeys(stream) : parsed.keys;
+  }
+
   /** Returns an empty head for a stream that has no record. */
   StreamHead getHead(StreamKeys keys) {
-    ParsedHead parsed = parsedHeads.get(keys.getStream());
+    ParsedHead parsed = findParsedHead(keys.getStream());
     if (parsed != null) {
       return parsed.head;
     }
@@ -66,12 +82,34 @@ final class HeadCache {
     if (head == null) {
       return StreamHead.getDefaultInstance();
     }
-    setParsedHead(keys, head, /* dirty= */ false);
+    setParsedHead(addParsedHead(keys), head, null);
     return head;
   }
 
-  void putHead(StreamKeys keys, StreamHead head) {
-    setParsedHead(keys, head, /* dirty= */ true);
+  /**
+   * @param newestRecord the stored record before {@code head}'s next offset, or null
+   */
+  void putHead(StreamKeys keys, StreamHead head, @Nullable StreamRecord newestRecord) {
+    ParsedHead parsed = findParsedHead(keys.getStream());
+    if (parsed == null) {
+      parsed = addParsedHead(keys);
+    }
+    parsed.dirty = true;
+    boolean keepsRecord = head.getNextOffset() == parsed.head.getNextOffset();
+    setParsedHead(parsed, head, keepsRecord ? parsed.newestRecord : newestRecord);
+  }
+
+  /** Returns null unless the stored record at {@code offset} is cached. */
+  @Nullable StreamRecord findRecord(StreamKeys keys, long offset) {
+    ParsedHead parsed = findParsedHead(keys.getStream());
+    return parsed != null && offset == parsed.head.getNextOffset() - 1 ? parsed.newestRecord : null;
+  }
+
+  void evictRecord(StreamKeys keys) {
+    ParsedHead parsed = findParsedHead(keys.getStream());
+    if (parsed != null) {
+      parsed.newestRecord = null;
+    }
   }
 
   /** Brings the store up to date, as a flush or a scan of the heads requires. */
@@ -82,10 +120,26 @@ final class HeadCache {
   /** Discards every head, dirty or not. */
   void clear() {
     parsedHeads.clear();
-    idleStreams.clear();
+    idleHeads.clear();
     encodedHeads.clear();
+    lastUsed = null;
     parsedBytes = 0;
     encodedBytes = 0;
+  }
+
+  /** One step of an event looks up its stream several times in a row. */
+  private @Nullable ParsedHead findParsedHead(String stream) {
+    if (lastUsed == null || !lastUsed.keys.getStream().equals(stream)) {
+      lastUsed = parsedHeads.get(stream);
+    }
+    return lastUsed;
+  }
+
+  private ParsedHead addParsedHead(StreamKeys keys) {
+    var parsed = new ParsedHead(keys);
+    parsedHeads.put(keys.getStream(), parsed);
+    lastUsed = parsed;
+    return parsed;
   }
 
   private @Nullable StreamHead loadHead(StreamKeys keys) {
@@ -95,31 +149,42 @@ final class HeadCache {
         : BufferedStore.decodeValue(encoded, StreamHead.parser());
   }
 
-  private void setParsedHead(StreamKeys keys, StreamHead head, boolean dirty) {
-    ParsedHead parsed =
-        parsedHeads.computeIfAbsent(keys.getStream(), unused -> new ParsedHead(keys));
-    parsedBytes += head.getSerializedSize() - parsed.head.getSerializedSize();
+  private void setParsedHead(ParsedHead parsed, StreamHead head, @Nullable StreamRecord record) {
+    long maxBytes = memory.scaleLimit(MAX_PARSED_BYTES);
+    parsedBytes -= parsed.byteCount;
     parsed.head = head;
-    parsed.dirty = dirty;
+    parsed.byteCount = PARSED_OVERHEAD_BYTES + head.getSerializedSize();
+    // In a burst, the heads need the space, and a record would be promoted before its next read.
+    if (record != null && parsedBytes < maxBytes / 2 && !isIdle(head) && isSmall(record)) {
+      parsed.newestRecord = record;
+      parsed.byteCount += PARSED_OVERHEAD_BYTES + record.getSerializedSize();
+    } else {
+      parsed.newestRecord = null;
+    }
+    parsedBytes += parsed.byteCount;
     if (!parsed.queued && isIdle(head)) {
       parsed.queued = true;
-      idleStreams.addLast(keys.getStream());
-      if (idleStreams.size() > MAX_IDLE_COUNT) {
-        evictIfIdle(parsedHeads.get(idleStreams.removeFirst()));
+      idleHeads.addLast(parsed);
+      if (idleHeads.size() > MAX_IDLE_COUNT) {
+        evictIfIdle(idleHeads.removeFirst());
       }
     }
-    while (parsedBytes + (long) parsedHeads.size() * PARSED_OVERHEAD_BYTES
-        > memory.scaleLimit(MAX_PARSED_BYTES)) {
+    while (parsedBytes > maxBytes) {
       evictHead(parsedHeads.firstEntry().getValue());
     }
+  }
+
+  private static boolean isSmall(StreamRecord record) {
+    return record.getSerializedSize() <= MAX_RECORD_BYTES
+        && record.getEvent().getAttributesCount() <= MAX_RECORD_ATTRIBUTE_COUNT;
   }
 
   private static boolean isIdle(StreamHead head) {
     return !head.getBehind() && head.getOpenObligationCount() == 0;
   }
 
-  private void evictIfIdle(@Nullable ParsedHead parsed) {
-    if (parsed != null) {
+  private void evictIfIdle(ParsedHead parsed) {
+    if (parsed.queued) {
       parsed.queued = false;
       if (isIdle(parsed.head)) {
         evictHead(parsed);
@@ -129,8 +194,13 @@ final class HeadCache {
 
   private void evictHead(ParsedHead parsed) {
     parsedHeads.remove(parsed.keys.getStream());
-    parsedBytes -= parsed.head.getSerializedSize();
+    parsedBytes -= parsed.byteCount;
+    if (parsed == lastUsed) {
+      lastUsed = null;
+    }
     writeIfDirty(parsed);
+    parsed.queued = false;
+    parsed.head = StreamHead.getDefaultInstance(); // It can still be in idleHeads.
   }
 
   private void writeIfDirty(ParsedHead parsed) {

@@ -222,6 +222,11 @@ public final class PartitionState {
     return result;
   }
 
+  /** Returns the keys of {@code stream}, which are already encoded if it is in active use. */
+  public StreamKeys getKeys(String stream) {
+    return heads.getKeys(stream);
+  }
+
   /** Returns the head as of the latest deploy, also for a stream that has no record. */
   public StreamHead getHead(StreamKeys keys) {
     return HeadUpdater.updateHead(this, heads.getHead(keys));
@@ -273,7 +278,10 @@ public final class PartitionState {
 
   /** Like {@link #findRecord}, but a large payload is not read and attributes may be encoded. */
   public @Nullable StreamRecord findStoredRecord(StreamKeys keys, long offset) {
-    return store.get(keys.createKey(Table.RECORDS, offset), StreamRecord.parser());
+    StreamRecord cached = heads.findRecord(keys, offset);
+    return cached != null
+        ? cached
+        : store.get(keys.createKey(Table.RECORDS, offset), StreamRecord.parser());
   }
 
   public StreamRecord getStoredRecord(StreamKeys keys, long offset) {
@@ -386,8 +394,13 @@ public final class PartitionState {
     return requireStored(processorIndexes.get(id), "processor", id);
   }
 
-  void putHead(StreamKeys keys, StreamHead head) {
-    heads.putHead(keys, head);
+  void putHead(StreamKeys keys, StreamHead head, @Nullable StreamRecord newestRecord) {
+    heads.putHead(keys, head, newestRecord);
+  }
+
+  /** Must follow each change or deletion of a stored record. */
+  void evictRecord(StreamKeys keys) {
+    heads.evictRecord(keys);
   }
 
   public PartitionHeader getHeader() {

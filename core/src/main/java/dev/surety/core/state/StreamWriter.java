@@ -38,6 +38,7 @@ public final class StreamWriter {
 
   private StreamHead.@Nullable Builder head;
   private @Nullable Map<String, Integer> checkpointIndexes;
+  private @Nullable StreamRecord newestRecord;
   private boolean changed;
 
   public StreamWriter(PartitionState state, String stream, StateObserver observer, long nowMs) {
@@ -47,7 +48,7 @@ public final class StreamWriter {
   public StreamWriter(PartitionState state, String stream, StateObserver observer, TimeRange now) {
     this.state = state;
     this.store = state.store;
-    this.keys = new StreamKeys(stream);
+    this.keys = state.getKeys(stream);
     this.observer = observer;
     this.now = now;
     this.nowMs = now.latestMs();
@@ -55,6 +56,16 @@ public final class StreamWriter {
 
   public long getNextOffset() {
     return getHead().getNextOffset();
+  }
+
+  /** Returns the greatest event id, or an empty string if it is unknown. */
+  public String getMaxEventId() {
+    return getHead().getMaxEventId();
+  }
+
+  public void setMaxEventId(String id) {
+    getHead().setMaxEventId(id);
+    changed = true;
   }
 
   public long getOpenObligationCount() {
@@ -87,7 +98,8 @@ public final class StreamWriter {
     long offset = getNextOffset();
     getHead().setNextOffset(offset + 1);
     changed = true;
-    store.insert(keys.createKey(Table.RECORDS, offset), separatePayload(offset, record));
+    newestRecord = separatePayload(offset, record);
+    store.insert(keys.createKey(Table.RECORDS, offset), newestRecord);
     if (record.hasObligationSettled() && !state.isApplyingUnversionedEntry()) {
       state
           .getOutcomeLog()
@@ -97,10 +109,11 @@ public final class StreamWriter {
       getHead().setUnfulfilledIndex(state.getEntryIndex());
       state.setArchive(state.getArchive().toBuilder().setUnfulfilledIndex(state.getEntryIndex()));
     }
-    for (ProcessorDefinition processor : state.getConfiguration().getProcessorsList()) {
+    for (int index = 0; index < state.getConfiguration().getProcessorsCount(); index++) {
+      ProcessorDefinition processor = state.getConfiguration().getProcessors(index);
       if (EventFilter.matches(processor, record)) {
         markPending(processor, offset);
-      } else if (hasRolledBackType(processor, record)) {
+      } else if (hasRolledBackType(index, record)) {
         // The dispatcher parks the stream at each such record.
         markPending(processor, offset);
         Checkpoint checkpoint = findCheckpoint(processor.getId());
@@ -115,6 +128,10 @@ public final class StreamWriter {
   /** Replaces the fields of a record that are not part of its CloudEvent. */
   public void replaceRecord(long offset, StreamRecord.Builder builder) {
     store.put(keys.createKey(Table.RECORDS, offset), separatePayload(offset, builder.build()));
+    state.evictRecord(keys);
+    if (offset == getNextOffset() - 1) {
+      newestRecord = null;
+    }
   }
 
   public @Nullable Checkpoint findCheckpoint(String processorId) {
@@ -192,7 +209,7 @@ public final class StreamWriter {
     } else if (!behind && result.getBehind()) {
       store.delete(keys.createKey(Table.BEHIND_STREAMS));
     }
-    state.putHead(keys, result.setBehind(behind).build());
+    state.putHead(keys, result.setBehind(behind).build(), newestRecord);
     observer.onStreamChanged(keys.getStream(), behind);
   }
 
@@ -218,9 +235,10 @@ public final class StreamWriter {
   }
 
   /** A rollback may be a crash of the newer workers, whose producers still expect processing. */
-  private boolean hasRolledBackType(ProcessorDefinition processor, StreamRecord record) {
+  private boolean hasRolledBackType(int processorIndex, StreamRecord record) {
     return (record.hasEvent() || state.isApplying(Rule.ROLLED_BACK_TYPES))
-        && EventFilter.matchesRolledBackType(state.getDeployment(processor.getId()), record);
+        && EventFilter.matchesRolledBackType(
+            state.getDeployments().getProcessors(processorIndex), record);
   }
 
   private void markPending(ProcessorDefinition processor, long offset) {

@@ -84,10 +84,10 @@ final class ChangeEncoding {
     return Arrays.copyOfRange(bytes, position + KEY_OFFSET, getValuePosition(bytes, position));
   }
 
-  static byte @Nullable [] copyValue(byte[] bytes, int position) {
-    int start = getValuePosition(bytes, position);
-    int length = getValueLength(bytes, position);
-    return length == DELETED_LENGTH ? null : Arrays.copyOfRange(bytes, start, start + length);
+  static <E extends Exception> void visitChange(
+      byte[] bytes, int position, ChangeSet.SliceVisitor<E> visitor) throws E {
+    int keyLength = ByteArrays.getInt(bytes, position);
+    visitor.visitChange(bytes, position + KEY_OFFSET, keyLength, getValueLength(bytes, position));
   }
 
   static @Nullable ByteBuffer wrapValue(byte[] bytes, int position) {

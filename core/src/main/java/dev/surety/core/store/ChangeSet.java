@@ -16,6 +16,12 @@ public final class ChangeSet {
     void visitChange(byte[] key, byte @Nullable [] value) throws E;
   }
 
+  /** Receives one change as parts of {@code bytes}, which it must neither change nor retain. */
+  public interface SliceVisitor<E extends Exception> {
+    /** The value follows the key. A negative {@code valueLength} deletes the key. */
+    void visitChange(byte[] bytes, int keyIndex, int keyLength, int valueLength) throws E;
+  }
+
   /**
    * @param value a message, its encoding as an array or a ByteBuffer, or null for a deletion
    * @param inserted no older layer has the key, so deleting it leaves no tombstone
@@ -46,7 +52,20 @@ public final class ChangeSet {
 
   /** Visits the changes in key order, which is the cheapest order to insert them in. */
   public <E extends Exception> void visitChanges(Visitor<E> visitor) throws E {
-    Objects.requireNonNull(run).visitChanges(visitor);
+    visitSlices(
+        (bytes, keyIndex, keyLength, valueLength) -> {
+          int valueIndex = keyIndex + keyLength;
+          visitor.visitChange(
+              Arrays.copyOfRange(bytes, keyIndex, valueIndex),
+              valueLength < 0
+                  ? null
+                  : Arrays.copyOfRange(bytes, valueIndex, valueIndex + valueLength));
+        });
+  }
+
+  /** Like {@link #visitChanges}, without copies. */
+  public <E extends Exception> void visitSlices(SliceVisitor<E> visitor) throws E {
+    Objects.requireNonNull(run).visitSlices(visitor);
   }
 
   public void markWritten() {

@@ -21,12 +21,13 @@ final class IndexChanges {
 
   /** See {@link ChangeSet#setChange}. */
   void setChange(Key key, @Nullable Object value, boolean keyIsNew) {
-    changes.compute(
-        key,
-        (unused, old) -> {
-          boolean inserted = old == null ? keyIsNew : old.inserted();
-          return inserted && value == null ? null : new Change(value, inserted);
-        });
+    Change old = changes.get(key);
+    boolean inserted = old == null ? keyIsNew : old.inserted();
+    if (inserted && value == null) {
+      changes.remove(key);
+    } else {
+      changes.put(key, new Change(value, inserted));
+    }
   }
 
   /** Visits the first {@code limit} changes with {@code from <= key < to}. */

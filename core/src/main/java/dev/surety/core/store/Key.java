@@ -11,6 +11,8 @@ public final class Key implements Comparable<Key> {
   /** The first 8 bytes, which hold the table and the stream's hash and decide most comparisons. */
   private final long leadingBytes;
 
+  private int cachedHash;
+
   /** Takes ownership of {@code bytes}. */
   public Key(byte[] bytes) {
     this.bytes = bytes;
@@ -64,6 +66,9 @@ public final class Key implements Comparable<Key> {
 
   @Override
   public int hashCode() {
-    return Arrays.hashCode(bytes);
+    if (cachedHash == 0) {
+      cachedHash = Arrays.hashCode(bytes);
+    }
+    return cachedHash;
   }
 }

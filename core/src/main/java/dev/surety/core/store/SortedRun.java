@@ -83,10 +83,9 @@ final class SortedRun {
     }
   }
 
-  <E extends Exception> void visitChanges(ChangeSet.Visitor<E> visitor) throws E {
+  <E extends Exception> void visitSlices(ChangeSet.SliceVisitor<E> visitor) throws E {
     for (var cursor = new Cursor(0); cursor.isValid(); cursor.advancePosition()) {
-      visitor.visitChange(
-          cursor.copyKey(), ChangeEncoding.copyValue(cursor.getBlock(), cursor.position));
+      ChangeEncoding.visitChange(cursor.getBlock(), cursor.position, visitor);
     }
   }
 

@@ -24,8 +24,8 @@ public final class UndoLog {
     this.hashSeed = hashSeed;
   }
 
-  public static boolean isChunkKey(byte[] key) {
-    return key.length > 0 && key[0] == PREFIX.getBytes()[0];
+  public static boolean isChunkTag(byte tag) {
+    return tag == PREFIX.getBytes()[0];
   }
 
   /** Returns whether {@code base} has only part of an atomic write. */

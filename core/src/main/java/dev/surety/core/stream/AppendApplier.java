@@ -27,6 +27,9 @@ public final class AppendApplier {
   /** Bounds {@link #excessBytes}. A retry has about the size of its original, and adds nothing. */
   private static final int MAX_EXCESS_BYTES = Limits.MAX_BATCH_BYTES;
 
+  /** Bounds what the greatest id adds to a stream's head. */
+  private static final int MAX_TRACKED_ID_LENGTH = 128;
+
   /** Is comparable, so that a hash table withstands ids with colliding hash codes. */
   private record EventId(String source, String id) implements Comparable<EventId> {
     @Override
@@ -98,6 +101,7 @@ public final class AppendApplier {
               stream.createRecord().setImported(request.getImported()).setEvent(event).build());
       stream.store.insert(
           createIdKey(stream, event), OffsetValue.newBuilder().setOffset(offset).build());
+      updateMaxId(stream, event.getId(), offset);
     }
     return new CommandResult.Applied(offsets);
   }
@@ -106,7 +110,10 @@ public final class AppendApplier {
   private static long[] findStoredOffsets(StreamWriter stream, List<Event> events) {
     long[] offsets = new long[events.size()];
     Arrays.fill(offsets, -1);
-    for (int start = 0; start < offsets.length && stream.getNextOffset() > 0; ) {
+    if (stream.getNextOffset() == 0 || areAboveMaxId(stream, events)) {
+      return offsets;
+    }
+    for (int start = 0; start < offsets.length; ) {
       List<Key> keys = new ArrayList<>();
       for (Event event :
           events.subList(start, Math.min(offsets.length, start + LOOKUP_KEY_COUNT))) {
@@ -119,6 +126,29 @@ public final class AppendApplier {
       }
     }
     return offsets;
+  }
+
+  /** If true, every id is new. That saves the reads for counters and time-ordered ids. */
+  private static boolean areAboveMaxId(StreamWriter stream, List<Event> events) {
+    for (int index = 0; index < events.size(); index++) {
+      if (!isAboveMaxId(stream, events.get(index).getId())) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static boolean isAboveMaxId(StreamWriter stream, String id) {
+    String maxId = stream.getMaxEventId();
+    return !maxId.isEmpty()
+        && (id.length() == maxId.length() ? id.compareTo(maxId) > 0 : id.length() > maxId.length());
+  }
+
+  /** The greatest id is known only if it was tracked from the stream's first record on. */
+  private static void updateMaxId(StreamWriter stream, String id, long offset) {
+    if (offset == 0 ? stream.state.isApplying(Rule.MAX_EVENT_IDS) : isAboveMaxId(stream, id)) {
+      stream.setMaxEventId(id.length() <= MAX_TRACKED_ID_LENGTH ? id : "");
+    }
   }
 
   private static Key createIdKey(StreamWriter stream, Event event) {

@@ -7,13 +7,49 @@ import dev.surety.core.store.BufferedStore;
 import dev.surety.core.store.MemoryStore;
 import dev.surety.protocol.Checkpoint;
 import dev.surety.protocol.StreamHead;
+import dev.surety.protocol.StreamRecord;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
 
 class HeadCacheTest {
+  @Test
+  void cachedRecordIsAlwaysTheStoredOne() {
+    var random = new SplittableRandom(1);
+    var state = new PartitionState(new MemoryStore(), 1, PartitionMemory.createUnlimited());
+    List<StreamRecord> expectedRecords = new ArrayList<>();
+    for (long step = 1; step <= 2_000; step++) {
+      var stream = new StreamWriter(state, "stream", StateObserver.NONE, step);
+      stream.addOpenObligationCount(1); // The head of an idle stream has no record.
+      for (int count = random.nextInt(4); count > 0; count--) {
+        StreamRecord record = stream.createRecord(random.nextInt(1000)).build();
+        int offset = expectedRecords.size() - random.nextInt(3);
+        if (offset == expectedRecords.size()) {
+          stream.appendRecord(record);
+          expectedRecords.add(record);
+        } else if (offset >= 0) {
+          stream.replaceRecord(offset, record.toBuilder());
+          expectedRecords.set(offset, record);
+        }
+        assertNewestRecords(state, expectedRecords);
+      }
+      stream.finish();
+      assertNewestRecords(state, expectedRecords);
+    }
+  }
+
+  private static void assertNewestRecords(PartitionState state, List<StreamRecord> expected) {
+    for (int offset = Math.max(0, expected.size() - 4); offset < expected.size(); offset++) {
+      assertThat(state.findStoredRecord(new StreamKeys("stream"), offset))
+          .isEqualTo(expected.get(offset));
+    }
+  }
+
   /** The heads are large enough to overflow both tiers, and often keep their size. */
   @Property(tries = 3)
   void returnsAndStoresTheLatestHeadThroughEvictions(@ForAll long seed) {
@@ -32,7 +68,8 @@ class HeadCacheTest {
             StreamHead.newBuilder()
                 .setNextOffset(step)
                 .addCheckpoints(Checkpoint.newBuilder().setProcessorId(padding))
-                .build());
+                .build(),
+            null);
         expectedOffsets.put(keys.getStream(), step);
       }
       if (step % 100 == 0) {

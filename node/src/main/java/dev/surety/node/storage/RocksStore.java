@@ -3,7 +3,6 @@ package dev.surety.node.storage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
-import dev.surety.core.state.Table;
 import dev.surety.core.store.BaseStore;
 import dev.surety.core.store.ChangeSet;
 import dev.surety.core.store.Key;
@@ -25,7 +24,6 @@ import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -40,7 +38,6 @@ import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Slice;
 import org.rocksdb.Status;
-import org.rocksdb.WriteBatch;
 
 /**
  * One partition's RocksDB database. Reads run on the caller's thread, and writes and checkpoints in
@@ -49,8 +46,6 @@ import org.rocksdb.WriteBatch;
  */
 public final class RocksStore implements BaseStore, AutoCloseable {
   private static final int MAX_QUEUED_WRITE_COUNT = 3;
-  private static final int MAX_RESERVED_BATCH_BYTES = 16 << 20;
-  private static final byte RECORD_TAG = Table.RECORDS.createKey().getBytes()[0];
 
   /** The lookups of this many keys repay the hand-off to another thread. */
   private static final int KEYS_PER_READ_TASK = 128;
@@ -67,16 +62,8 @@ public final class RocksStore implements BaseStore, AutoCloseable {
   private final RocksResources resources;
   private final Consumer<Throwable> onWriteFailure;
   private final RocksDB database;
-
-  /** Heads, ids and other tables that are read by key, and the records of release 0.1.0. */
-  private final ColumnFamilyHandle lookups;
-
-  private final ColumnFamilyHandle records;
-  private final ColumnFamilyHandle indexes;
-
-  /** A key in an earlier family hides the same key in a later one. */
-  private final List<ColumnFamilyHandle> families;
-
+  private final ColumnFamilies families;
+  private final ChangeWriter changeWriter;
   private final ScheduledThreadPoolExecutor writer;
   private final FileVerifier verifier = new FileVerifier();
   private int queuedWriteCount;
@@ -109,10 +96,8 @@ public final class RocksStore implements BaseStore, AutoCloseable {
     List<ColumnFamilyHandle> handles = new ArrayList<>();
     OpenedDatabase opened = openDatabase(descriptors, handles);
     database = opened.database();
-    lookups = handles.get(0);
-    records = handles.get(1);
-    indexes = handles.get(2);
-    families = List.of(records, lookups, indexes);
+    families = new ColumnFamilies(handles.get(0), handles.get(1), handles.get(2));
+    changeWriter = new ChangeWriter(database, families, resources.writeOptions);
     writer =
         new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().name("store-" + directory.getFileName()).daemon().factory());
@@ -133,8 +118,10 @@ public final class RocksStore implements BaseStore, AutoCloseable {
   @Override
   public byte @Nullable [] get(byte[] key) {
     try {
-      byte[] value = database.get(getFamily(key), key);
-      return value == null && isRecord(key) ? database.get(lookups, key) : value;
+      byte[] value = database.get(families.getFamily(ColumnFamilies.getTag(key)), key);
+      return value == null && ColumnFamilies.isRecord(key)
+          ? database.get(families.lookups(), key)
+          : value;
     } catch (RocksDBException e) {
       throw translateException(e);
     }
@@ -181,7 +168,7 @@ public final class RocksStore implements BaseStore, AutoCloseable {
     List<Entry> entries = new ArrayList<>();
     try (var upperBound = new Slice(to);
         ReadOptions options = new ReadOptions().setIterateUpperBound(upperBound);
-        var iterator = new MergingIterator(database, listFamilies(from), options, from)) {
+        var iterator = new MergingIterator(database, families.listFamilies(from), options, from)) {
       for (Entry entry = iterator.readEntry(); entry != null; entry = iterator.readEntry()) {
         entries.add(entry);
         byteCount += entry.value().length;
@@ -246,7 +233,7 @@ public final class RocksStore implements BaseStore, AutoCloseable {
             () -> {
               Path checkpointDirectory = StorageFiles.addSuffix(directory, ".checkpoint");
               StorageFiles.deleteDirectory(checkpointDirectory);
-              MemtableFlush.flushAll(database, families);
+              MemtableFlush.flushAll(database, families.listAll());
               try (Checkpoint checkpoint = Checkpoint.create(database)) {
                 checkpoint.createCheckpoint(checkpointDirectory.toString());
               }
@@ -262,7 +249,7 @@ public final class RocksStore implements BaseStore, AutoCloseable {
         () -> {
           requireNoWriteFailure();
           try {
-            return RangeDigests.computeDigest(database, families, fromKey);
+            return RangeDigests.computeDigest(database, families.listAll(), fromKey);
           } catch (RocksDBException e) {
             throw translateException(e);
           } catch (NoSuchAlgorithmException e) {
@@ -299,7 +286,7 @@ public final class RocksStore implements BaseStore, AutoCloseable {
   @Override
   public void close() {
     writer.close();
-    families.forEach(ColumnFamilyHandle::close);
+    families.listAll().forEach(ColumnFamilyHandle::close);
     database.close();
   }
 
@@ -357,7 +344,7 @@ public final class RocksStore implements BaseStore, AutoCloseable {
       return;
     }
     if (!isSpilling) {
-      MemtableFlush.flushAll(database, families);
+      MemtableFlush.flushAll(database, families.listAll());
     }
     SpillMarker.setMarked(directory, isSpilling);
     hasSpillMarker = isSpilling;
@@ -435,7 +422,7 @@ public final class RocksStore implements BaseStore, AutoCloseable {
   private void updateCompactions() throws RocksDBException {
     boolean full = resources.isDiskFull.getAsBoolean();
     if (compacting == full) {
-      for (ColumnFamilyHandle family : families) {
+      for (ColumnFamilyHandle family : families.listAll()) {
         database.setOptions(
             family, MutableColumnFamilyOptions.builder().setDisableAutoCompactions(full).build());
       }
@@ -445,26 +432,9 @@ public final class RocksStore implements BaseStore, AutoCloseable {
 
   private void writeChanges(ChangeSet changes) throws RocksDBException, IOException {
     updateCompactions();
-    var changesUndoLog = new AtomicBoolean();
-    try (var batch =
-        new WriteBatch((int) Math.min(changes.getByteCount(), MAX_RESERVED_BATCH_BYTES))) {
-      changes.visitChanges(
-          (key, value) -> {
-            if (UndoLog.isChunkKey(key)) {
-              changesUndoLog.set(true);
-            }
-            if (value == null) {
-              for (ColumnFamilyHandle family : listFamilies(key)) {
-                batch.delete(family, key);
-              }
-            } else {
-              batch.put(getFamily(key), key, value);
-            }
-          });
-      database.write(resources.writeOptions, batch);
-    }
+    boolean changesUndoLog = changeWriter.writeChanges(changes);
     // A spill's first write is a chunk alone, so the marker precedes every incomplete state.
-    if (changesUndoLog.get()) {
+    if (changesUndoLog) {
       updateSpillMarker();
     }
     changes.markWritten();
@@ -491,7 +461,7 @@ public final class RocksStore implements BaseStore, AutoCloseable {
 
   private void startFlush() throws RocksDBException {
     try (FlushOptions options = new FlushOptions().setWaitForFlush(false)) {
-      database.flush(options, families);
+      database.flush(options, families.listAll());
     } catch (RocksDBException e) {
       // Writes are stalled behind earlier flushes, and the next write schedules another.
       if (!RocksErrors.hasCode(e, Status.Code.TryAgain)) {
@@ -503,23 +473,6 @@ public final class RocksStore implements BaseStore, AutoCloseable {
   private synchronized void addQueuedWrites(int count, long byteCount) {
     queuedWriteBytes += byteCount;
     queuedWriteCount += count;
-  }
-
-  /** The tables with a lower-case tag are indexes that are scanned often. */
-  private ColumnFamilyHandle getFamily(byte[] key) {
-    if (isRecord(key)) {
-      return records;
-    }
-    return key.length > 0 && key[0] >= 'a' ? indexes : lookups;
-  }
-
-  /** Returns every family that can hold {@code key}, in the order of {@link #families}. */
-  private List<ColumnFamilyHandle> listFamilies(byte[] key) {
-    return isRecord(key) ? List.of(records, lookups) : List.of(getFamily(key));
-  }
-
-  private static boolean isRecord(byte[] key) {
-    return key.length > 0 && key[0] == RECORD_TAG;
   }
 
   private RuntimeException translateException(RocksDBException error) {

@@ -115,7 +115,8 @@ public final class PeerTransport implements PeerNetwork, AutoCloseable {
     this.connectionListener = connectionListener;
     PeerTls tls = options.tls();
     tlsContexts = tls == null ? null : new PeerTlsContexts(tls);
-    int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4);
+    // With fewer threads, more messages share a wake-up.
+    int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 8, 1, 4);
     eventLoops =
         new MultiThreadIoEventLoopGroup(
             threadCount,

@@ -31,6 +31,8 @@ final class SnapshotTaker {
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
   private volatile CompletableFuture<Void> running = CompletableFuture.completedFuture(null);
   private volatile long dueBytes;
+  private volatile long overdueBytes;
+  private volatile long minAgeNanos;
   private volatile long dueNanos;
   private volatile long earliestNanos = System.nanoTime();
 
@@ -50,18 +52,22 @@ final class SnapshotTaker {
     SnapshotPolicy policy = context.options().snapshots();
     double share = ThreadLocalRandom.current().nextDouble(0.75, 1);
     dueBytes = coveredBytes + (long) (share * policy.logBytes());
+    overdueBytes = coveredBytes + SnapshotPolicy.MAX_LOG_FACTOR * (dueBytes - coveredBytes);
+    minAgeNanos = System.nanoTime() + (long) (share * policy.minAge().toNanos());
     dueNanos = System.nanoTime() + (long) (share * policy.maxAge().toNanos());
   }
 
   /** Makes a snapshot due. Thread-safe. */
   void requestSnapshot() {
     dueBytes = 0;
+    overdueBytes = 0;
   }
 
   /** Called on the replica's thread. */
   synchronized void takeSnapshotIfDue(long deliveredIndex) {
     long nowNanos = System.nanoTime();
-    boolean isDue = storage.log().getAppendedBytes() >= dueBytes || nowNanos - dueNanos >= 0;
+    long limitBytes = nowNanos - minAgeNanos >= 0 ? dueBytes : overdueBytes;
+    boolean isDue = storage.log().getAppendedBytes() >= limitBytes || nowNanos - dueNanos >= 0;
     if (isDue
         && running.isDone()
         && !closed.isDone()
