@@ -14,6 +14,14 @@ public interface LogListener extends EntryListener {
   }
 
   /**
+   * Whether a follower may deliver committed entries as late as the next heartbeat, which saves
+   * waking its thread for each. Called on any thread.
+   */
+  default boolean allowsDelayedDelivery() {
+    return false;
+  }
+
+  /**
    * Writes durable files into the new flat {@code directory}, and completes with the index up to
    * which they include every entry. That is {@code deliveredIndex}, unless the listener has
    * deferred entries. The log is truncated only behind a completed snapshot.

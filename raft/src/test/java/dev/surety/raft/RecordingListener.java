@@ -48,6 +48,11 @@ final class RecordingListener implements LogListener {
   }
 
   @Override
+  public boolean allowsDelayedDelivery() {
+    return true;
+  }
+
+  @Override
   public void onLeaderStart(long term) {
     leaderTerm = term;
   }

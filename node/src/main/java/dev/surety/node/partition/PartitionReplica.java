@@ -190,6 +190,12 @@ final class PartitionReplica implements ScrubbedReplica {
     return runtime.getEventLoop();
   }
 
+  /** A follower defers its entries for seconds anyway. */
+  @Override
+  public boolean allowsDelayedDelivery() {
+    return true;
+  }
+
   @Override
   public boolean canAcceptEntries() {
     RocksStore current = store;

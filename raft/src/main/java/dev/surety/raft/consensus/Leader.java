@@ -135,9 +135,14 @@ final class Leader {
     }
   }
 
-  /** Whether an entry lacks only this replica's own write to be committed. */
-  boolean isWaitingForOwnWrite() {
-    return computeCommitIndex(log.getLastIndex()) > log.getCommitIndex();
+  /** Whether an acknowledgement can only commit entries, and lets nothing else proceed. */
+  boolean isSteady() {
+    for (Replicator replicator : replicators.values()) {
+      if (!replicator.hasSentAllEntries()) {
+        return false;
+      }
+    }
+    return successorId == null && voterChange == null && hasStableVoters();
   }
 
   long getDeadlineNs() {

@@ -21,7 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One replica of one Raft group. One thread makes all calls. It calls {@link #runPending} after
+ * One replica of one Raft group. Calls never overlap. The caller calls {@link #runPending} after
  * each burst of other calls, and at the time that this returns.
  *
  * <p>The replica ignores all messages until {@link #leaveQuarantine}.
@@ -85,9 +85,19 @@ public final class RaftCore {
     return lastTermEnd;
   }
 
-  /** If false, the replica's messages to itself about its own entries need not wake its thread. */
-  public boolean isWaitingForOwnWrite() {
-    return leader != null && leader.isWaitingForOwnWrite();
+  /**
+   * Whether {@code message} only replicates or acknowledges proposals of an established leader.
+   * Handling it then reads no storage, and leaves only deliveries for {@link #runPending}.
+   */
+  public boolean isRoutineMessage(String senderId, RaftMessage message) {
+    if (message.term() != state.getTerm()) {
+      return false;
+    } else if (message instanceof Append append) {
+      return leader == null
+          && senderId.equals(state.leaderId)
+          && append.entries().stream().noneMatch(LogEntry::hasVoters);
+    }
+    return message instanceof AppendAccepted && leader != null && leader.isSteady();
   }
 
   public void setTimeouts(Timeouts timeouts, long nowNs) {

@@ -62,6 +62,10 @@ final class Replicator {
     return responseNs;
   }
 
+  boolean hasSentAllEntries() {
+    return !isProbing && nextIndex > log.getLastIndex();
+  }
+
   void sendEntries(long maxIndex) {
     while (!isProbing && nextIndex <= maxIndex && inFlightBytes < state.windowBytes) {
       if (nextIndex <= log.getBaseIndex()) {

@@ -17,7 +17,7 @@ import java.util.function.UnaryOperator;
 
 /**
  * Collects one burst's writes for the node's log writer, and keeps the newest entries in memory
- * until they are durable and delivered. Belongs to the replica's thread.
+ * until they are durable and delivered. Belongs to the {@link ReplicaLoop}.
  */
 final class BufferedLog implements ConsensusPorts.Storage {
   private record CachedEntry(LogEntry entry, long writeNumber) {}

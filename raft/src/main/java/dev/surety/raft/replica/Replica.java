@@ -19,6 +19,7 @@ import dev.surety.raft.proto.DiskReport;
 import dev.surety.raft.proto.DiskReportRequest;
 import dev.surety.raft.proto.LogPosition;
 import dev.surety.raft.proto.Voters;
+import dev.surety.raft.replica.ReplicaLoop.InlineResult;
 import dev.surety.raft.trust.DiskCheck;
 import dev.surety.raft.wal.DiskIdentity;
 import io.netty.util.concurrent.DefaultEventExecutor;
@@ -53,6 +54,9 @@ public final class Replica implements ReplicatedLog {
 
   /** The limit, in windows, of the entries that wait for the disk, and for the listener. */
   private static final int BACKLOG_WINDOW_COUNT = 4;
+
+  private static final int MAX_DELAYED_ENTRY_COUNT = 32;
+  private static final int MAX_DELAYED_BYTES = 256 << 10;
 
   private final ReplicaContext context;
   private final ReplicaStorage storage;
@@ -148,7 +152,6 @@ public final class Replica implements ReplicatedLog {
       writes.submitWrites();
     }
     writes.trimCache(core.getDeliveredIndex(), windowBytes);
-    loop.setMayDeferTasks(!core.isWaitingForOwnWrite());
     publishStatus();
     return dueNs;
   }
@@ -172,8 +175,6 @@ public final class Replica implements ReplicatedLog {
               outbound.getLane(),
               outbound,
               runId -> check.maySendMessage(recipientId, runId, message));
-    } else if (message instanceof RaftMessage.AppendAccepted) {
-      loop.executeDeferrable(() -> core.handleMessage(recipientId, message, getNowNs()));
     } else {
       receiveMessage(recipientId, context.network().getRunId(), message);
     }
@@ -185,12 +186,34 @@ public final class Replica implements ReplicatedLog {
         && context.network().hasStalledWithin(senderId, stalledLeaderTimeout)) {
       return;
     }
-    submitInput(
-        _ -> {
-          if (!exceedsBacklog(message)) {
-            check.handleMessage(senderId, senderRunId, message, getNowNs());
-          }
-        });
+    if (!loop.tryRunInline(() -> handleInline(senderId, senderRunId, message))) {
+      submitInput(
+          _ -> {
+            if (!exceedsBacklog(message)) {
+              check.handleMessage(senderId, senderRunId, message, getNowNs());
+            }
+          });
+    }
+  }
+
+  /** A leader's thread wakes for a commit, and a follower's for a heartbeat or many entries. */
+  private InlineResult handleInline(String senderId, long senderRunId, RaftMessage message) {
+    if (!isRunning()
+        || !core.isRoutineMessage(senderId, message)
+        || !(core.isLeader() || mayDelayDelivery())) {
+      return InlineResult.DECLINED;
+    }
+    check.handleMessage(senderId, senderRunId, message, getNowNs());
+    writes.submitWrites();
+    return core.isLeader() && core.getLog().getCommitIndex() > core.getDeliveredIndex()
+        ? InlineResult.NEEDS_BURST
+        : InlineResult.DONE;
+  }
+
+  private boolean mayDelayDelivery() {
+    return listener.allowsDelayedDelivery()
+        && core.getLog().getLastIndex() - core.getDeliveredIndex() < MAX_DELAYED_ENTRY_COUNT
+        && writes.getCachedBytes() < Math.min(MAX_DELAYED_BYTES, windowBytes);
   }
 
   /** Only committed entries count: the others may need {@code message} before they can commit. */

@@ -8,15 +8,30 @@ import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Runs one replica's inputs in bursts on a thread that it may share, and its pending work once
  * after each. The senders' windows bound the queue.
+ *
+ * <p>Between bursts, another thread can run a short task itself, because waking the replica's
+ * thread costs several times as much. See journal/wake-ups.md.
  */
 final class ReplicaLoop implements Executor {
+  /** What a task of {@link #tryRunInline} has done. */
+  enum InlineResult {
+    /** Nothing. It must run in a burst. */
+    DECLINED,
+    /** Its work, and the pending work can wait for the next burst. */
+    DONE,
+    /** Its work, and the pending work is due now. */
+    NEEDS_BURST
+  }
+
   private static final int MAX_BURST_TASK_COUNT = 256;
 
   /** Keeps the core's times positive, so that they can be compared directly. */
@@ -28,8 +43,9 @@ final class ReplicaLoop implements Executor {
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean isBurstScheduled = new AtomicBoolean();
 
-  private volatile boolean mayDeferTasks;
-  private boolean isInBurst;
+  /** Is held during a burst and during an inline task. */
+  private final ReentrantLock lock = new ReentrantLock();
+
   private @Nullable Future<?> timer;
   private long timerDueNs = Long.MAX_VALUE;
 
@@ -53,7 +69,7 @@ final class ReplicaLoop implements Executor {
   /** Like {@link #execute}, but a caller on the replica's thread runs the burst itself. */
   void executeDirectly(Runnable task) {
     tasks.add(task);
-    if (thread.inEventLoop() && !isInBurst) {
+    if (thread.inEventLoop() && !lock.isHeldByCurrentThread()) {
       runBurst();
     } else {
       requestBurst();
@@ -61,18 +77,25 @@ final class ReplicaLoop implements Executor {
   }
 
   /**
-   * Leaves {@code task} for the burst of the next input, while {@link #setMayDeferTasks} allows.
+   * Runs {@code task} on the calling thread, unless another task runs or waits. Never blocks.
+   * Returns false if the caller must pass its input to {@link #execute} instead.
    */
-  void executeDeferrable(Runnable task) {
-    tasks.add(task);
-    if (!mayDeferTasks) {
+  boolean tryRunInline(Supplier<InlineResult> task) {
+    if (lock.isHeldByCurrentThread() || !lock.tryLock()) {
+      return false;
+    }
+    InlineResult result = InlineResult.DONE;
+    try {
+      result = tasks.isEmpty() ? task.get() : InlineResult.DECLINED;
+    } catch (RuntimeException | Error e) {
+      onFailure.accept(e);
+    } finally {
+      lock.unlock();
+    }
+    if (result == InlineResult.NEEDS_BURST) {
       requestBurst();
     }
-  }
-
-  /** Must be called during a burst, whose end looks at the queue again. */
-  void setMayDeferTasks(boolean mayDefer) {
-    mayDeferTasks = mayDefer;
+    return result != InlineResult.DECLINED;
   }
 
   private void requestBurst() {
@@ -91,7 +114,7 @@ final class ReplicaLoop implements Executor {
   }
 
   private void runBurst() {
-    isInBurst = true;
+    lock.lock();
     try {
       for (int count = 0; count < MAX_BURST_TASK_COUNT && !tasks.isEmpty(); count++) {
         tasks.remove().run();
@@ -100,8 +123,9 @@ final class ReplicaLoop implements Executor {
       setTimer(runPending.applyAsLong(nowNs), nowNs);
     } catch (RuntimeException | Error e) {
       onFailure.accept(e);
+    } finally {
+      lock.unlock();
     }
-    isInBurst = false;
     if (!tasks.isEmpty()) {
       requestBurst();
     }
