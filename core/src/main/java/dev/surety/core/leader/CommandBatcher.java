@@ -43,6 +43,7 @@ public final class CommandBatcher {
 
   private final LeaderLog log;
   private final Clock clock;
+  private final EntryPacer pacer;
   private final BudgetReservation reservation;
   private final ResourceBudget budget;
   private final ToLongFunction<Command> estimateWrittenBytes;
@@ -74,6 +75,11 @@ public final class CommandBatcher {
     this.budget = budget;
     this.log = log;
     this.clock = clock;
+    pacer = new EntryPacer(log.getLanePriority());
+  }
+
+  public EntryPacer getPacer() {
+    return pacer;
   }
 
   /**
@@ -95,7 +101,17 @@ public final class CommandBatcher {
     addBudgetedBytes(heapBytes);
   }
 
-  /** Lets the queued commands be proposed beside an entry in flight, up to a moderate load. */
+  /** Whether the last submitted command would be the only reason for an entry. */
+  public boolean canDeferLastCommand() {
+    return pacer.canDefer(queue.size());
+  }
+
+  /** Lets the last submitted command, which is for {@code stream}, wait briefly for another. */
+  public void deferLastCommand(String stream) {
+    pacer.deferCommand(stream, clock.getMonotonicNs());
+  }
+
+  /** Lets the queued commands be proposed at once, and up to a moderate load beside an entry. */
   public void expediteQueue() {
     expedited = true;
   }
@@ -120,11 +136,23 @@ public final class CommandBatcher {
     return meanCommandCount > 0;
   }
 
+  /** Returns the monotonic time of the next entry, or the maximum if that waits for an input. */
+  public long getNextProposalNs(long nowNs) {
+    if (queue.isEmpty() || inFlight.size() >= getInFlightLimit()) {
+      return Long.MAX_VALUE;
+    }
+    return expedited || hasFullBatch()
+        ? nowNs
+        : Math.max(nowNs, pacer.getProposalNs(queue.size(), nowNs));
+  }
+
   public void proposeBatches() {
-    while (!queue.isEmpty() && inFlight.size() < getInFlightLimit()) {
+    long nowNs = queue.isEmpty() ? 0 : clock.getMonotonicNs();
+    while (getNextProposalNs(nowNs) <= nowNs) {
       TimeRange now = clock.getTimeRange();
       CommandBatch.Builder batch =
           CommandBatch.newBuilder()
+              .setLaneLagMs(pacer.recordProposal(nowNs))
               .setTimeMs(now.latestMs())
               .setTimeUncertaintyMs(now.getUncertaintyMs());
       List<Submission> submissions = new ArrayList<>();

@@ -315,11 +315,14 @@ public final class Partition {
                           getConfiguration(), offeredConfiguration)),
               result -> configuring = false);
     }
-    if (!isConfigured()) {
-      current.context.batcher().proposeBatches();
-      return nextFlushNs;
+    CommandBatcher batcher = current.context.batcher();
+    long dueNs = nextFlushNs;
+    if (isConfigured()) {
+      dueNs = Math.min(dueNs, current.runPending());
+    } else {
+      batcher.proposeBatches();
     }
-    return Math.min(nextFlushNs, current.runPending());
+    return Math.min(dueNs, batcher.getNextProposalNs(nowNs));
   }
 
   private static DeferredEntries createDeferredEntries(

@@ -2,6 +2,7 @@ package dev.surety.core.port;
 
 import dev.surety.protocol.CommandBatch;
 import dev.surety.protocol.FlushedChanges;
+import org.jspecify.annotations.Nullable;
 
 /** A partition's replicated log as one leader sees it during one term. */
 public interface LeaderLog {
@@ -19,6 +20,11 @@ public interface LeaderLog {
 
   /** Sends {@code changes} to {@code Partition.offerChanges} of each follower. They may be lost. */
   void sendChanges(FlushedChanges changes);
+
+  /** Returns the node's priority, or null if no command may wait for a time. */
+  default @Nullable LanePriority getLanePriority() {
+    return null;
+  }
 
   default ArchivedLog getArchivedLog() {
     return ArchivedLog.EMPTY;

@@ -79,6 +79,9 @@ final class RecordReader {
   }
 
   void answerWaiters() {
+    if (waiterCount > 0) {
+      context.batcher().getPacer().endDeferralIf(waiters::containsKey);
+    }
     while (!markedStreams.isEmpty()) {
       var keys = new StreamKeys(markedStreams.removeFirst());
       long endOffset = context.state().getHead(keys).getNextOffset();

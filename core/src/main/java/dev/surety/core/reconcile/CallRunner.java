@@ -293,6 +293,7 @@ final class CallRunner {
     boolean looksUpReusedKey =
         call.kind() == CallKind.CALL_KIND_LOOKUP
             && record.getObligationRecorded().getKeyReuseCount() > 0;
+    long commitNs = context.getMonotonicNs() - leaseStartNs;
     context
         .ports()
         .providers()
@@ -303,12 +304,14 @@ final class CallRunner {
                     call,
                     key,
                     leaseStartNs,
+                    commitNs,
                     looksUpReusedKey
                         ? RestorePolicy.discountLookupOfCopy(call.obligation(), reply)
                         : reply));
   }
 
-  private void handleReply(Call call, String idempotencyKey, long startNs, Evidence reply) {
+  private void handleReply(
+      Call call, String idempotencyKey, long startNs, long commitNs, Evidence reply) {
     Lane lane = call.lane();
     lane.group.inFlightCount--;
     Evidence evidence = completeEvidence(call, reply);
@@ -354,7 +357,11 @@ final class CallRunner {
           EvidenceRules.applyEvidence(obligation, contract, evidence);
       if (transition.outcome() != null) {
         submitEvidence(lane, command, idempotencyKey);
-        startNextAttempt(lane, call.keys(), obligation);
+        LaneCycles.deferOutcomeIfUnneeded(
+            context, lane, obligation, contract, transition.outcome());
+        boolean isCommitBound =
+            LaneCycles.isCommitBound(commitNs, context.getMonotonicNs() - startNs);
+        startNextAttempt(lane, call.keys(), obligation, isCommitBound);
       } else {
         recordTimes(call, startNs, evidence);
         recordReply(call, evidence, obligation, transition.obligation());
@@ -594,7 +601,8 @@ final class CallRunner {
   }
 
   /** Lets the lane's next attempt share an entry with the outcome that was just submitted. */
-  private void startNextAttempt(Lane lane, StreamKeys keys, OpenObligation settling) {
+  private void startNextAttempt(
+      Lane lane, StreamKeys keys, OpenObligation settling, boolean isCommitBound) {
     lane.clearConditions();
     if (!settling.hasNextOffset()) {
       lane.emptying = true;
@@ -611,11 +619,10 @@ final class CallRunner {
     Permit permit =
         lanes.breakers.watchCall(lane, request, context.ports().permits().tryAcquire(request));
     permit = lanes.admission.admitCall(lane, keys, settling.getNextOffset(), permit);
+    LaneCycles.recordCycle(lane, isCommitBound && permit != null);
     if (permit != null) {
       startAttempt(lane, StartAttempt.newBuilder().setAccount(next.getAccount()), permit);
-      if (next.hasNextOffset()) {
-        context.batcher().expediteQueue(); // Each wait delays the lane's whole backlog.
-      }
+      LaneCycles.expediteBacklog(context, lane, next);
     }
   }
 

@@ -61,6 +61,9 @@ final class Lane {
 
   boolean awaitsArchive;
 
+  /** Grows with each cycle that a commit dominated. See {@link LaneCycles}. */
+  int commitBoundScore;
+
   /** How many obligations the last reservation for the head included. */
   int reservedCount;
 

@@ -4,6 +4,7 @@ import dev.surety.core.leader.PartitionSettings;
 import dev.surety.core.memory.PartitionMemory;
 import dev.surety.core.partition.Partition;
 import dev.surety.core.port.Clock;
+import dev.surety.core.port.LanePriority;
 import dev.surety.core.port.LocalProcess;
 import dev.surety.core.port.PartitionPorts;
 import dev.surety.core.port.ProviderCall;
@@ -67,6 +68,7 @@ public final class LocalPartitions implements LocalLeaders {
 
   private final ChangeAssembler changeAssembler = new ChangeAssembler();
   private final PartitionMemory memory = new PartitionMemory(ProcessLimits.MEMORY);
+  private final LanePriority lanePriority = new LanePriority();
   private final LongAdder openCallCount = new LongAdder();
   private volatile boolean stopping;
   private volatile List<PartitionRuntime> runtimes = List.of();
@@ -110,6 +112,7 @@ public final class LocalPartitions implements LocalLeaders {
         dependencies.storage(),
         memory,
         new ChangeSender(index, dependencies.nodeId(), dependencies.network()),
+        lanePriority,
         observer);
   }
 

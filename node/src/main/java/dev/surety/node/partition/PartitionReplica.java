@@ -5,6 +5,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import dev.surety.core.memory.PartitionMemory;
 import dev.surety.core.partition.Partition;
 import dev.surety.core.port.ArchivedLog;
+import dev.surety.core.port.LanePriority;
 import dev.surety.core.port.LeaderLog;
 import dev.surety.node.ScrubbedReplica;
 import dev.surety.node.storage.CorruptStateException;
@@ -51,6 +52,7 @@ final class PartitionReplica implements ScrubbedReplica {
   private final Path directory;
   private final RocksResources resources;
   private final ChangeSender changeSender;
+  private final LanePriority lanePriority;
   private final Observer observer;
   private final PartitionMemory memory;
   private final int maxQueuedBytes;
@@ -76,8 +78,10 @@ final class PartitionReplica implements ScrubbedReplica {
       RocksResources resources,
       PartitionMemory memory,
       ChangeSender changeSender,
+      LanePriority lanePriority,
       Observer observer) {
     this.changeSender = changeSender;
+    this.lanePriority = lanePriority;
     this.runtime = runtime;
     this.directory = directory;
     this.resources = resources;
@@ -225,7 +229,9 @@ final class PartitionReplica implements ScrubbedReplica {
             return;
           }
           if (proposal == null) {
-            partition.deferBatch(index, UnsafeByteOperations.unsafeWrap(data));
+            ByteString batch = UnsafeByteOperations.unsafeWrap(data);
+            partition.deferBatch(index, batch);
+            lanePriority.recordEntry(batch, runtime.getMonotonicNs());
           } else {
             partition.applyBatch(index, proposal.batch(), proposal.attachment());
             commitCount.incrementAndGet();
@@ -390,6 +396,11 @@ final class PartitionReplica implements ScrubbedReplica {
     @Override
     public void sendChanges(FlushedChanges changes) {
       changeSender.sendChanges(changes, replicatedLog.getVoterIds());
+    }
+
+    @Override
+    public LanePriority getLanePriority() {
+      return lanePriority;
     }
 
     @Override

@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PartitionRuntime {
   private final int index;
+  private final Clock clock;
   private final PartitionLoop loop;
   private final Partition partition;
   private final FailureHandler failures;
@@ -47,6 +48,7 @@ final class PartitionRuntime {
       Consumer<ClusterConfiguration> onConfiguration,
       FailureHandler failures) {
     this.index = index;
+    this.clock = clock;
     this.failures = failures;
     this.onConfiguration = onConfiguration;
     this.loop = new PartitionLoop(context, clock, this::runPending, this::handleFailure);
@@ -60,6 +62,10 @@ final class PartitionRuntime {
 
   EventLoop getEventLoop() {
     return loop.getEventLoop();
+  }
+
+  long getMonotonicNs() {
+    return clock.getMonotonicNs();
   }
 
   long getBusyNs() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.surety.core.apply.StateMachine;
 import dev.surety.core.leader.PartitionSettings;
+import dev.surety.core.port.LanePriority;
 import dev.surety.core.port.LocalProcess;
 import dev.surety.core.port.PartitionPorts;
 import dev.surety.core.state.StateObserver;
@@ -78,7 +79,13 @@ class SnapshotLoadTest implements Replica.Observer {
             _ -> {},
             (_, cause) -> failures.add(cause));
     return new PartitionReplica(
-        runtime, directory.resolve("state"), resources, settings.memory(), null, this);
+        runtime,
+        directory.resolve("state"),
+        resources,
+        settings.memory(),
+        null,
+        new LanePriority(),
+        this);
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.surety.simulation.cluster;
 
 import dev.surety.core.partition.Partition;
 import dev.surety.core.port.ArchivedLog;
+import dev.surety.core.port.LanePriority;
 import dev.surety.core.port.LeaderLog;
 import dev.surety.protocol.CommandBatch;
 import dev.surety.protocol.FlushedChanges;
@@ -177,6 +178,7 @@ final class SimulatedLog {
   private final class TermLog implements LeaderLog {
     private final NodeProcess process;
     private final long leaderTerm;
+    private final LanePriority priority = new LanePriority();
 
     TermLog(NodeProcess process, long leaderTerm) {
       this.process = process;
@@ -190,6 +192,12 @@ final class SimulatedLog {
         uncommitted.addLast(new Entry(term, batch, attachment));
         timeline.schedule(timeline.drawLatencyNs(), () -> commitProposals(leaderTerm));
       }
+    }
+
+    /** Commands wait for a time in every second term, so that both kinds of leader run. */
+    @Override
+    public @Nullable LanePriority getLanePriority() {
+      return leaderTerm % 2 == 0 ? priority : null;
     }
 
     @Override
