@@ -2,6 +2,7 @@ package dev.surety.harness.bench;
 
 import dev.surety.harness.cluster.CpuAffinity;
 import dev.surety.harness.cluster.LocalCluster;
+import dev.surety.harness.cluster.ProcessSpec;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -17,6 +18,11 @@ import org.jspecify.annotations.Nullable;
  */
 record CoreLayout(@Nullable String clusterCores, @Nullable String loadCores) {
   private static final int CLUSTER_CORE_COUNT = 12;
+  private static final int MIN_MOCK_THREAD_COUNT = 3;
+
+  /** A thread of the load or of the mocks handles about 25,000 requests a second. */
+  private static final int MAX_THREAD_COUNT = 6;
+
   private static final int MIN_LOAD_CORE_COUNT = 2;
 
   /** Gives the cluster 12 of the cores that this process may use, if that leaves some for load. */
@@ -38,11 +44,13 @@ record CoreLayout(@Nullable String clusterCores, @Nullable String loadCores) {
 
   /** Returns about half of the load cores; the mock providers need the rest. */
   int getLoadThreadCount() {
-    int coreCount =
-        loadCores == null
-            ? Runtime.getRuntime().availableProcessors()
-            : parseCores(loadCores).size();
-    return Math.clamp(coreCount / 2, 1, 4);
+    return Math.clamp(countLoadCores() / 2, 1, MAX_THREAD_COUNT);
+  }
+
+  private int countLoadCores() {
+    return loadCores == null
+        ? Runtime.getRuntime().availableProcessors()
+        : parseCores(loadCores).size();
   }
 
   void pinThisProcess() {
@@ -53,7 +61,9 @@ record CoreLayout(@Nullable String clusterCores, @Nullable String loadCores) {
 
   void pinCluster(LocalCluster cluster) {
     cluster.getProcesses().forEach(process -> process.getSpec().setCores(clusterCores));
-    cluster.getMocks().getProcess().getSpec().setCores(loadCores);
+    ProcessSpec mocks = cluster.getMocks().getProcess().getSpec();
+    mocks.setCores(loadCores);
+    mocks.setOption("--threads", Math.max(MIN_MOCK_THREAD_COUNT, getLoadThreadCount()));
   }
 
   static List<Integer> parseCores(String coreList) {

@@ -37,7 +37,7 @@ public final class ClusterClient {
   private final List<URI> nodeUrls;
   private final String token;
   private final @Nullable Path caFile;
-  private final @Nullable JdkSslContext tlsContext;
+  private final @Nullable SslContext tlsContext;
   // HttpsURLConnection reuses a connection only for the same factory instance.
   private final @Nullable SSLSocketFactory socketFactory;
   private final AtomicInteger nextNodeIndex = new AtomicInteger();
@@ -51,9 +51,14 @@ public final class ClusterClient {
     this.nodeUrls = List.copyOf(nodeUrls);
     this.token = token;
     this.caFile = caFile;
-    tlsContext =
-        nodeUrls.stream().anyMatch(ClusterClient::usesTls) ? createTlsContext(caFile) : null;
-    socketFactory = tlsContext == null ? null : tlsContext.context().getSocketFactory();
+    boolean usesTls = nodeUrls.stream().anyMatch(ClusterClient::usesTls);
+    tlsContext = usesTls ? createTlsContext(SslContext.defaultClientProvider(), caFile) : null;
+    socketFactory =
+        usesTls
+            ? ((JdkSslContext) createTlsContext(SslProvider.JDK, caFile))
+                .context()
+                .getSocketFactory()
+            : null;
   }
 
   /** Returns the context for connections to {@code nodeUrl}, or null if they are plaintext. */
@@ -144,11 +149,10 @@ public final class ClusterClient {
     return "https".equals(nodeUrl.getScheme());
   }
 
-  private static JdkSslContext createTlsContext(@Nullable Path caFile) {
-    SslContextBuilder builder = SslContextBuilder.forClient().sslProvider(SslProvider.JDK);
+  private static SslContext createTlsContext(SslProvider provider, @Nullable Path caFile) {
+    SslContextBuilder builder = SslContextBuilder.forClient().sslProvider(provider);
     try {
-      return (JdkSslContext)
-          (caFile == null ? builder : builder.trustManager(caFile.toFile())).build();
+      return (caFile == null ? builder : builder.trustManager(caFile.toFile())).build();
     } catch (SSLException | IllegalArgumentException e) {
       throw new ClusterException(
           "--ca-file: cannot read PEM certificates from " + caFile + ": " + e, e);

@@ -8,6 +8,7 @@ import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
 import io.vertx.core.internal.VertxInternal;
+import io.vertx.core.net.OpenSSLEngineOptions;
 import io.vertx.core.net.PemKeyCertOptions;
 import io.vertx.core.net.SocketAddress;
 import java.io.IOException;
@@ -109,11 +110,14 @@ public final class MockProviderServer implements AutoCloseable {
           new PemKeyCertOptions()
               .setCertPath(tlsDirectory.resolve(CERTIFICATE_ID + ".pem").toString())
               .setKeyPath(tlsDirectory.resolve(CERTIFICATE_ID + "-key.pem").toString());
+      HttpServerOptions tlsOptions =
+          new HttpServerOptions().setSsl(true).setKeyCertOptions(certificate);
+      // The JDK's handshakes, in a cold JVM, would bound a deploy's burst of new connections.
+      if (OpenSSLEngineOptions.isAvailable()) {
+        tlsOptions.setSslEngineOptions(new OpenSSLEngineOptions());
+      }
       boundTlsPort =
-          bindPort(
-              options.port() == 0 ? 0 : options.port() + 1,
-              new HttpServerOptions().setSsl(true).setKeyCertOptions(certificate),
-              options.threadCount());
+          bindPort(options.port() == 0 ? 0 : options.port() + 1, tlsOptions, options.threadCount());
     }
     boundPort = bindPort(options.port(), new HttpServerOptions(), options.threadCount());
   }
@@ -125,6 +129,8 @@ public final class MockProviderServer implements AutoCloseable {
             ? SocketAddress.sharedRandomPort(serverOptions.isSsl() ? 2 : 1, host)
             : SocketAddress.inetSocketAddress(port, host);
     serverOptions.setAcceptBacklog(4_096).setHttp2ClearTextEnabled(false);
+    serverOptions.setPerFrameWebSocketCompressionSupported(false);
+    serverOptions.setPerMessageWebSocketCompressionSupported(false);
     var actualPort = new AtomicInteger();
     Supplier<Deployable> listener =
         () ->
