@@ -7,8 +7,8 @@ import java.time.Duration;
  *
  * @param logBytes a replica takes a snapshot once it has logged this much since its last one, which
  *     bounds the replay after a restart
- * @param minAge until its last snapshot is this old, a replica may log {@link #MAX_LOG_FACTOR}
- *     times as much, because each snapshot forces a flush
+ * @param delay that snapshot waits this long, or until the log has {@link #MAX_LOG_FACTOR} times as
+ *     much. It forces a flush, which should neither be frequent nor fall into a burst
  * @param maxAge a replica with any entry after its last snapshot takes one after this long
  * @param retainedLogBytes the size of the node's write-ahead log above which entries that snapshots
  *     cover are deleted; until then a lagging follower catches up from the log
@@ -16,7 +16,7 @@ import java.time.Duration;
  */
 public record SnapshotPolicy(
     long logBytes,
-    Duration minAge,
+    Duration delay,
     Duration maxAge,
     long retainedLogBytes,
     long installBytesPerSecond) {
@@ -24,7 +24,7 @@ public record SnapshotPolicy(
 
   public static final SnapshotPolicy DEFAULT =
       new SnapshotPolicy(
-          8L << 20, Duration.ofSeconds(10), Duration.ofMinutes(5), 512L << 20, 100L << 20);
+          8L << 20, Duration.ofSeconds(8), Duration.ofMinutes(5), 512L << 20, 100L << 20);
 
   public SnapshotPolicy(
       long logBytes, Duration maxAge, long retainedLogBytes, long installBytesPerSecond) {

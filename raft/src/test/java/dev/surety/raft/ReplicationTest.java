@@ -241,7 +241,7 @@ class ReplicationTest extends ClusterTestBase {
   }
 
   @Test
-  void snapshotWithinTheMinimumAgeNeedsFourTimesTheLog() throws Exception {
+  void snapshotBeforeItsDelayNeedsFourTimesTheLog() throws Exception {
     Duration hour = Duration.ofHours(1);
     cluster.policy = new SnapshotPolicy(16 << 10, hour, hour, 1 << 20, 100 << 20);
     cluster.startNode("a", List.of("a"), StartMode.CHECKED);

@@ -42,6 +42,9 @@ public final class BufferedStore {
   /** A written change set is reused unless its arrays exceed this many write buffers. */
   private static final int MAX_REUSED_BUFFER_COUNT = 3;
 
+  /** A write buffer that has been reduced for a small heap is never retained. */
+  private static final int MIN_READ_CACHE_BYTES = 4 << 20;
+
   /** A flush blocks while this many times the spill size waits for the base store. */
   private static final int MAX_UNWRITTEN_SPILL_COUNT = 3;
 
@@ -60,6 +63,12 @@ public final class BufferedStore {
 
   /** Null while changes may not spill. */
   private @Nullable Key spillGuardKey;
+
+  /**
+   * The last written change set, if it was large. In a burst, the records that wait for their next
+   * step outlive one buffer, and a read of the base store costs ten times as much.
+   */
+  private @Nullable ChangeSet readCache;
 
   private @Nullable ChangeSet spare;
   private long baseReadCount;
@@ -244,18 +253,36 @@ public final class BufferedStore {
   public void releaseWrittenChanges() {
     while (layers.getLast().isWritten()) {
       ChangeSet written = layers.removeLast();
+      releaseReadCache();
       if (written.getCapacityBytes() > (long) MAX_REUSED_BUFFER_COUNT * memory.getBufferBytes()) {
         continue;
       }
-      spare = written;
-      spare.clear();
-      // The spare then needs capacity only for the changes that arrive during one write.
-      current.takeLargerArrays(spare);
+      if (Math.min(written.getByteCount(), memory.getBufferBytes()) >= MIN_READ_CACHE_BYTES
+          && written.retainHashedChanges()) {
+        readCache = written;
+      } else {
+        reuseChangeSet(written);
+      }
     }
+  }
+
+  private void releaseReadCache() {
+    if (readCache != null) {
+      reuseChangeSet(readCache);
+      readCache = null;
+    }
+  }
+
+  private void reuseChangeSet(ChangeSet unused) {
+    spare = unused;
+    spare.clear();
+    // The spare then needs capacity only for the changes that arrive during one write.
+    current.takeLargerArrays(spare);
   }
 
   /** Counts as a flush of no changes, so that repeated calls free the unused capacity. */
   public void shrinkEmptyBuffers() {
+    releaseReadCache();
     if (current.getKeyCount() == 0) {
       current.clear();
     }
@@ -275,6 +302,7 @@ public final class BufferedStore {
   /** Returns the size of the arrays of all change sets, used or not. */
   public long getCapacityBytes() {
     return layers.stream().mapToLong(ChangeSet::getCapacityBytes).sum()
+        + (readCache == null ? 0 : readCache.getCapacityBytes())
         + (spare == null ? 0 : spare.getCapacityBytes());
   }
 
@@ -331,7 +359,7 @@ public final class BufferedStore {
         return change;
       }
     }
-    return null;
+    return readCache == null || key.isInIndexTable() ? null : readCache.getChange(key);
   }
 
   /** Parses {@code value} unless it is a message already. */

@@ -160,6 +160,13 @@ public final class ChangeSet {
     hashedChanges.takeLargerArrays(empty.hashedChanges);
   }
 
+  /** Frees all but the changes outside the index tables. Returns false if they are not hashed. */
+  boolean retainHashedChanges() {
+    Arrays.fill(indexChanges, null);
+    run = null;
+    return !installed;
+  }
+
   boolean isWritten() {
     return written;
   }

@@ -188,6 +188,26 @@ class BufferedStoreTest {
     assertThat(capacities.getLast()).isLessThan(capacities.getFirst() * 11 / 10);
   }
 
+  @Example
+  void readsALargeFlushFromMemoryUntilTheNextOneIsWritten() {
+    var store = new BufferedStore(new MemoryStore(), 1);
+    BytesValue large = BytesValue.of(ByteString.copyFrom(new byte[1 << 20]));
+    for (int index = 0; index < 5; index++) {
+      store.put(createHashedKey(index), large);
+    }
+    store.flush();
+
+    assertThat(store.get(createHashedKey(0), BytesValue.parser())).isEqualTo(large);
+    assertThat(store.getBaseReadCount()).isZero();
+
+    store.delete(createHashedKey(0));
+    store.flush();
+
+    assertThat(store.get(createHashedKey(0), BytesValue.parser())).isNull();
+    assertThat(store.get(createHashedKey(1), BytesValue.parser())).isEqualTo(large);
+    assertThat(store.getBaseReadCount()).isEqualTo(2);
+  }
+
   /** The keys share long prefixes, and the values fill many blocks or exceed one. */
   @Property(tries = 20)
   void readsInstalledChangesBeforeTheyAreWrittenInKeyOrder(@ForAll long seed) {

@@ -33,7 +33,7 @@ public record DiskLimits(long totalBytes) {
     long divisor = Math.max(1, Math.ceilDiv(8 * policy.retainedLogBytes(), totalBytes));
     return new SnapshotPolicy(
         policy.logBytes() / divisor,
-        policy.minAge(),
+        policy.delay(),
         policy.maxAge(),
         policy.retainedLogBytes() / divisor,
         policy.installBytesPerSecond());

@@ -9,6 +9,7 @@ import dev.surety.raft.proto.SnapshotManifest;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
@@ -32,7 +33,10 @@ final class SnapshotTaker {
   private volatile CompletableFuture<Void> running = CompletableFuture.completedFuture(null);
   private volatile long dueBytes;
   private volatile long overdueBytes;
-  private volatile long minAgeNanos;
+
+  /** When the log reached {@link #dueBytes}, or null. */
+  private volatile @Nullable Long filledNanos;
+
   private volatile long dueNanos;
   private volatile long earliestNanos = System.nanoTime();
 
@@ -48,12 +52,12 @@ final class SnapshotTaker {
   }
 
   /** Randomized, so that equally loaded groups, and a group's replicas, take turns. */
-  private void planSnapshot(long coveredBytes) {
+  private synchronized void planSnapshot(long coveredBytes) {
     SnapshotPolicy policy = context.options().snapshots();
     double share = ThreadLocalRandom.current().nextDouble(0.75, 1);
     dueBytes = coveredBytes + (long) (share * policy.logBytes());
     overdueBytes = coveredBytes + SnapshotPolicy.MAX_LOG_FACTOR * (dueBytes - coveredBytes);
-    minAgeNanos = System.nanoTime() + (long) (share * policy.minAge().toNanos());
+    filledNanos = null;
     dueNanos = System.nanoTime() + (long) (share * policy.maxAge().toNanos());
   }
 
@@ -66,8 +70,7 @@ final class SnapshotTaker {
   /** Called on the replica's thread. */
   synchronized void takeSnapshotIfDue(long deliveredIndex) {
     long nowNanos = System.nanoTime();
-    long limitBytes = nowNanos - minAgeNanos >= 0 ? dueBytes : overdueBytes;
-    boolean isDue = storage.log().getAppendedBytes() >= limitBytes || nowNanos - dueNanos >= 0;
+    boolean isDue = isDueBySize(nowNanos) || nowNanos - dueNanos >= 0;
     if (isDue
         && running.isDone()
         && !closed.isDone()
@@ -75,6 +78,17 @@ final class SnapshotTaker {
         && deliveredIndex > storage.snapshots().getNewestPosition().getIndex()) {
       running = CompletableFuture.runAsync(this::takeSnapshot, context.blockingExecutor());
     }
+  }
+
+  private boolean isDueBySize(long nowNanos) {
+    long appendedBytes = storage.log().getAppendedBytes();
+    if (appendedBytes < dueBytes) {
+      return false;
+    }
+    long sinceNanos = Objects.requireNonNullElse(filledNanos, nowNanos);
+    filledNanos = sinceNanos;
+    return appendedBytes >= overdueBytes
+        || nowNanos - sinceNanos >= context.options().snapshots().delay().toNanos();
   }
 
   private void takeSnapshot() {
