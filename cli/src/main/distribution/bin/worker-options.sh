@@ -1,6 +1,7 @@
 # Sourced by the launcher. Sets class_path, main_class and options for a worker, and maintains its
 # AOT cache. The JVM checks each cached user class against the jar, so the cache outlives a deploy.
-# SURETY_CACHE_DIR is its directory; an empty value turns it off. See journal/worker-startup.md.
+# See journal/worker-startup.md.
+source "$surety_home/bin/cache-directory.sh"
 worker_jars=()
 class_path=
 for library in surety-worker surety-sdk surety-protocol protobuf-java jackson-core jackson-databind \
@@ -16,8 +17,8 @@ options+=(
   -XX:-ExitOnOutOfMemoryError
   -XX:+UseSerialGC -Xmx1g -Xmn64m
 )
-cache_directory=${SURETY_CACHE_DIR-${XDG_CACHE_HOME:-${HOME:+$HOME/.cache}}}
-[[ -n ${SURETY_CACHE_DIR+set} || -z $cache_directory ]] || cache_directory+=/surety
+# A new heap otherwise takes a page fault for every 4 KiB.
+[[ $OSTYPE != linux* ]] || options+=(-XX:+UseTransparentHugePages)
 
 # Prints a name that changes with the JDK, the options, and the path, content or time of a runtime jar.
 get_cache_name() {
@@ -48,19 +49,13 @@ build_cache() {
   nice -n "$1" "$java_home/bin/java" "${options[@]}" "-XX:AOTCacheOutput=$directory/cache" \
     -cp "$class_path" dev.surety.worker.TrainingRun "${@:2}" >"$directory/log" 2>&1 &&
     [[ $cache_file == "$cache_directory/$(get_cache_name)" ]] &&
-    chmod 644 "$directory/cache" && mv -f "$directory/cache" "$cache_file" || status=1
+    publish_cache "$directory/cache" worker 16 || status=1
   ((status == 0)) || mv -f "$directory/log" "$cache_file.log"
   rm -rf "$directory"
-  # Keeps the 16 newest caches.
-  (cd "$cache_directory" && ls -t worker-*.aot | tail -n +17 | xargs rm -f) 2>/dev/null || true
   return "$status"
 }
 
-# One process trains at a time. The lock of a training run that failed or was killed expires.
 build_cache_in_background() {
-  find "$cache_directory" -maxdepth 1 \( -name 'training.*' -o -name 'worker-*.lock' \) -mmin +10 \
-    -exec rm -rf {} + || true
-  mkdir "$cache_file.lock" || return 0
   # The second run is for a start whose arguments were wrong.
   { build_cache 10 "$@" || build_cache 10; } && rmdir "$cache_file.lock"
 }
@@ -83,14 +78,12 @@ if [[ ${1:-} == --prepare ]]; then
 fi
 
 if [[ -n $cache_directory && $* == *--nodes* ]]; then
-  [[ -d $cache_directory ]] || (umask 077 && mkdir -p "$cache_directory") 2>/dev/null || true
   cache_file=$cache_directory/$(get_cache_name)
   if is_cache_current; then
-    # A cache is code. Only this user's or root's is trusted.
-    if [[ -O $cache_file || -n $(find "$cache_file" -user 0) ]]; then
+    if is_cache_trusted; then
       options+=("-XX:AOTCache=$cache_file")
     fi
-  elif [[ -O $cache_directory && -w $cache_directory ]]; then
+  elif lock_cache; then
     (build_cache_in_background "$@" </dev/null >/dev/null 2>&1 &)
   fi
 fi
@@ -98,3 +91,7 @@ fi
 # The optimizing compiler costs seconds of CPU while every stream waits for a new worker. For
 # processors that compute a lot, SURETY_JAVA_OPTS=-XX:TieredStopAtLevel=4 turns it on.
 options+=(-XX:TieredStopAtLevel=1)
+# The profiles in the cache would queue every method of the training run ahead of the hot ones.
+options+=(-XX:+UnlockDiagnosticVMOptions -XX:-AOTReplayTraining)
+# Interpreted code makes an event far more expensive, so every compiler thread starts at once.
+options+=(-XX:-UseDynamicNumberOfCompilerThreads)

@@ -14,7 +14,18 @@ import javax.net.ssl.SSLException;
 
 /** TLS by BoringSSL. The JDK's ciphers are slow until the optimizing compiler has reached them. */
 final class TlsContext {
-  private final ByteBufAllocator allocator = PooledByteBufAllocator.DEFAULT;
+  /** The default allocator zeroes an arena of 4 MiB for each new thread, up to two for a core. */
+  private final ByteBufAllocator allocator =
+      new PooledByteBufAllocator(
+          /* preferDirect= */ true,
+          /* nHeapArena= */ 0,
+          /* nDirectArena= */ 1,
+          /* pageSize= */ 8192,
+          /* maxOrder= */ 9,
+          /* smallCacheSize= */ 0,
+          /* normalCacheSize= */ 0,
+          /* useCacheForAllThreads= */ false);
+
   private final List<X509Certificate> trusted;
   private volatile SslContext context;
 

@@ -16,7 +16,7 @@ import javax.net.ssl.SSLContext;
 final class TrainingCredentials implements AutoCloseable {
   private static final String PASSWORD = "training";
   private static final String KEYTOOL_OPTIONS =
-      "-genkeypair -alias node -keyalg EC -dname CN=training -ext san=ip:127.0.0.1 -storepass ";
+      "-genkeypair -alias node -keyalg EC -groupname secp256r1 -dname CN=training -ext san=ip:127.0.0.1 -storepass ";
 
   private final Path directory = Files.createTempDirectory("surety-training");
   private final Path keyFile = directory.resolve("key.p12");

@@ -9,6 +9,9 @@ import dev.surety.sdk.Outcome;
 
 /** Creates varied input for {@link TrainingProcessor}. */
 final class TrainingDeliveries {
+  private static final String LEDGER_JSON =
+      "{\"revision\":0,\"entries\":[{\"id\":\"a\",\"type\":\"b\",\"size_bytes\":1}]}";
+
   private TrainingDeliveries() {}
 
   static Delivery createDelivery(int number) {
@@ -22,7 +25,8 @@ final class TrainingDeliveries {
             .setTraced(number % 500 == 0)
             .setStateIncluded(true)
             .addState(createStateEntry("count", Integer.toString(number)))
-            .addState(createStateEntry("note", '"' + "x".repeat(number % 2200) + '"'));
+            .addState(createStateEntry("note", '"' + "x".repeat(number % 2200) + '"'))
+            .addState(createStateEntry("ledger", LEDGER_JSON));
     for (int index = 0; index < (number % 10 == 0 ? 3 : 1); index++) {
       delivery.addEvents(
           DeliveredEvent.newBuilder()

@@ -58,7 +58,11 @@ public final class TrainingProcessor implements Processor {
     Order order = event.dataAs(Order.class);
     long count = context.get(COUNT).orElse(0L) + 1;
     context.set(COUNT, count);
-    context.set(LEDGER, new Ledger(count, List.of(new LedgerEntry(event.id(), event.type(), 1))));
+    context.set(
+        LEDGER,
+        new Ledger(
+            context.get(LEDGER).orElseThrow().revision() + count,
+            List.of(new LedgerEntry(event.id(), event.type(), 1))));
     count = context.get(LEDGER).orElseThrow().revision();
     for (Item item : order.items()) {
       Obligation obligation =

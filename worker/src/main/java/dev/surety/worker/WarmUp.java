@@ -6,6 +6,9 @@ import dev.surety.sdk.Json;
 import dev.surety.worker.host.HostRunner;
 import dev.surety.worker.host.LoadedProcessor;
 import dev.surety.worker.host.StateCache;
+import java.security.GeneralSecurityException;
+import java.security.KeyPairGenerator;
+import java.security.spec.ECGenParameterSpec;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -24,10 +27,22 @@ final class WarmUp {
         CompletableFuture.supplyAsync(WarmUp::runDelivery, newThread));
   }
 
-  /** Loads the native library, which the first connection would otherwise wait for. */
+  /** Does in parallel what the first connection would otherwise do in sequence. */
   static void startTls(WorkerOptions options) {
     if (options.nodeUrls().stream().anyMatch(Credentials::usesTls)) {
       Thread.ofPlatform().name("surety-warm-up").daemon().start(() -> TlsContext.loadLibrary());
+      Thread.ofPlatform().name("surety-warm-up").daemon().start(WarmUp::initializeCurve);
+    }
+  }
+
+  /** The JDK computes a table for the usual curve of certificates at its first use. */
+  private static void initializeCurve() {
+    try {
+      KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
+      generator.initialize(new ECGenParameterSpec("secp256r1"));
+      var unused = generator.generateKeyPair();
+    } catch (GeneralSecurityException e) {
+      Log.logWarning("Cannot initialize the curve secp256r1: " + e);
     }
   }
 

@@ -44,6 +44,35 @@ class StartupCacheIT {
         .contains(ScriptedProcessor.Fixed.class.getName() + " source: file:");
   }
 
+  @Test
+  void restartedNodeUsesTheCacheOfItsFirstStartUnlessThatIsDamaged() throws IOException {
+    Path cacheDirectory = directory.resolve("cache");
+    Path classLog = directory.resolve("classes.log");
+    try (var cluster = new ProcessorCluster(directory, 1, ScriptedProcessor.Fixed.class)) {
+      ManagedProcess node = cluster.processes.getNodes().getFirst();
+      node.getSpec()
+          .setEnvironment("SURETY_CACHE_DIR", cacheDirectory.toString())
+          .setEnvironment("SURETY_JAVA_OPTS", "-Xlog:class+load:" + classLog);
+      cluster.processes.start();
+      cluster.waitUntil("the cache", () -> listExtensions(cacheDirectory).equals(List.of("jsa")));
+
+      node.restart();
+      cluster.processes.waitUntilReady();
+      assertThat(Files.readString(classLog))
+          .contains("dev.surety.core.partition.Partition" + FROM_CACHE);
+
+      ManagedProcess.killAll(List.of(node));
+      Path cache = cacheDirectory.toFile().listFiles()[0].toPath();
+      byte[] bytes = Files.readAllBytes(cache);
+      bytes[bytes.length / 4] ^= 1;
+      Files.write(cache, bytes);
+      node.start();
+      cluster.processes.waitUntilReady();
+      assertThat(Files.readString(classLog))
+          .contains("dev.surety.core.partition.Partition source: file:");
+    }
+  }
+
   private static List<String> listExtensions(Path directory) {
     return Stream.of(directory.toFile().list())
         .map(name -> name.substring(name.lastIndexOf('.') + 1))

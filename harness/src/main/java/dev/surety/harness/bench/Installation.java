@@ -2,15 +2,18 @@ package dev.surety.harness.bench;
 
 import dev.surety.harness.cluster.Commands;
 import dev.surety.harness.cluster.ProcessSpec;
+import dev.surety.harness.cluster.Waits;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.jar.JarFile;
+import java.util.stream.Stream;
 
 /**
  * A fresh copy of the distribution under test. No start-up cache of an earlier command reaches a
@@ -18,6 +21,7 @@ import java.util.jar.JarFile;
  */
 final class Installation implements AutoCloseable {
   private static final String EXAMPLES_JAR = "examples/surety-examples.jar";
+  private static final Duration CACHE_BUILD_TIMEOUT = Duration.ofMinutes(1);
 
   private final RunDirectory directory;
   private final Path source;
@@ -75,11 +79,22 @@ final class Installation implements AutoCloseable {
   }
 
   void configureProcess(ProcessSpec spec) {
-    spec.setHome(home).setEnvironment("SURETY_CACHE_DIR", home.resolveSibling("cache").toString());
+    spec.setHome(home).setEnvironment("SURETY_CACHE_DIR", getCacheDirectory().toString());
+  }
+
+  private Path getCacheDirectory() {
+    return home.resolveSibling("cache");
+  }
+
+  /** The process that builds a node's start-up cache can outlive the node. */
+  private boolean isBuildingCache() {
+    String[] names = getCacheDirectory().toFile().list();
+    return names != null && Stream.of(names).anyMatch(name -> name.matches("node-.*\\.lock"));
   }
 
   @Override
   public void close() {
+    Waits.waitUntil(CACHE_BUILD_TIMEOUT, () -> !isBuildingCache());
     directory.close();
   }
 }
