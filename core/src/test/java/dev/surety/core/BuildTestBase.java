@@ -49,6 +49,7 @@ abstract class BuildTestBase extends OperatorTestBase {
     int featureVersion = WorkerProtocol.FEATURE_VERSION;
     Runnable afterAnswer = () -> {};
     boolean fails;
+    boolean isEndangered;
     boolean silent;
     boolean recordsObligations;
 
@@ -122,7 +123,7 @@ abstract class BuildTestBase extends OperatorTestBase {
       }
       DeliveryResult.Builder result = DeliveryResult.newBuilder().setEpoch(delivery.getEpoch());
       if (fails) {
-        result.setError("failed");
+        result.setError("failed").setEndangersWorker(isEndangered);
       } else {
         result.setProcessedCount(1).addAllStateChanges(entries);
         EventOutput.Builder output = EventOutput.newBuilder().setSourceOffset(event.getOffset());

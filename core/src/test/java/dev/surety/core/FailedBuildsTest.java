@@ -9,6 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A failure lists the builds that have failed, and any other build tries again. */
 class FailedBuildsTest extends BuildTestBase {
@@ -28,13 +29,15 @@ class FailedBuildsTest extends BuildTestBase {
   }
 
   @Test
-  void eventStaysParkedOnceEveryBuildHasFailed() {
+  void eventStaysParkedOnceItHasEndangeredEveryBuild() {
     Worker first = deployWorker(new Worker(1, 0, 1, List.of()));
     first.fails = true;
+    first.isEndangered = true;
     processEvents("usage1");
     long failureId = getFailure().getFailureId();
     Worker second = connectWorker(new Worker(1, 0, 2, List.of()));
     second.fails = true;
+    second.isEndangered = true;
     runWorkers();
 
     deployWorker(first);
@@ -47,17 +50,21 @@ class FailedBuildsTest extends BuildTestBase {
     assertThat(second.answeredDeliveries).hasSize(4);
   }
 
-  @Test
-  void buildThatCannotTakeAParkedTimerDoesNotReplaceItsFailure() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void buildThatCannotTakeAParkedTimerDoesNotReplaceItsFailure(boolean isEndangered) {
     Worker owner = deployWorker(new Worker(1, 0, 1, List.of()).setTimer("charge"));
     processEvents("usage1");
     connectWorker(new Worker(1, 0, 2, List.of()));
     owner.fails = true;
+    owner.isEndangered = isEndangered;
 
     fireTimers();
 
     assertStreamIsParked(FAILURE_REASON_EVENT_FAILED);
-    assertThat(owner.countTimers()).isEqualTo(4);
+    assertThat(owner.countTimers())
+        .isEqualTo(getFailure().getFailureCount())
+        .isEqualTo(isEndangered ? 4 : 5);
   }
 
   @Test

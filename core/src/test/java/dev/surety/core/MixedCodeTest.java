@@ -20,7 +20,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Several versions or builds of one processor take turns at a stream. */
 class MixedCodeTest extends BuildTestBase {
@@ -362,9 +361,6 @@ class MixedCodeTest extends BuildTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "See journal/bugs/rebuild-of-idle-streams-delays-new-events.md",
-      withExceptions = AssertionError.class)
   void newStreamDoesNotWaitForTheRebuildsOfMostIdleStreams() {
     int idleStreamCount = 2000;
     Worker first = deployWorker(new Worker(1, 0, 1, createCounter(1)));

@@ -35,6 +35,8 @@ public enum Rule {
   FAILURE_IDS(3),
   /** A record of undeclared events says how many were imported. */
   IMPORTED_EVENT_COUNTS(2),
+  /** A parked event is retried unless it endangers its worker, and keeps the time of its park. */
+  PARKED_RETRIES(3),
   /** An operator can bound the start offset that unversioned entries did not store. */
   REGISTRATION_BOUNDS(2),
   /** Reruns have request ids, scan supersede keys and track indirect outputs. */

@@ -3,16 +3,16 @@ package dev.surety.worker;
 import dev.surety.protocol.Delivery;
 import dev.surety.protocol.DeliveryResult;
 import dev.surety.protocol.DeliveryStarted;
+import dev.surety.protocol.Isolation;
 import dev.surety.worker.host.HostId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A delivery and where its result goes. Compared by identity. */
+/** A delivery and where its result goes. Compared by identity. Times are the executor's. */
 final class DeliveryTask {
   final Delivery delivery;
   final ResultSink sink;
   final HostId host;
-  final SuspectLevel level;
 
   /** Later deliveries for the same host, which a node sends only after it gave up on this one. */
   @Nullable List<DeliveryTask> successors;
@@ -23,29 +23,42 @@ final class DeliveryTask {
   /** Whether a tick has told the node that the delivery is running. */
   boolean announced;
 
-  /** Whether {@link SuspectGate} has admitted it. */
-  boolean admitted;
+  private final long receivedMs;
+  private int queueTimeMs;
 
-  /** Whether it is serial, and another suspect has run beside it. */
-  volatile boolean overlapped;
-
-  DeliveryTask(Delivery delivery, ResultSink sink) {
+  DeliveryTask(Delivery delivery, ResultSink sink, long receivedMs) {
     this.delivery = delivery;
     this.sink = sink;
+    this.receivedMs = receivedMs;
     host = HostId.of(delivery);
-    level = SuspectLevel.of(delivery);
+  }
+
+  boolean isLarge() {
+    return delivery.getSerializedSize() >= DeliveryMemory.MIN_LIMITED_BYTES;
+  }
+
+  boolean isIsolated() {
+    return delivery.getIsolation() != Isolation.ISOLATION_UNSPECIFIED;
+  }
+
+  boolean isExclusive() {
+    return delivery.getIsolation() == Isolation.ISOLATION_EXCLUSIVE;
+  }
+
+  boolean hasTimedOut(long nowMs) {
+    return delivery.getStartTimeoutMs() > 0 && nowMs - receivedMs >= delivery.getStartTimeoutMs();
+  }
+
+  /** Call when the task starts or is declined. */
+  void recordQueueTime(long nowMs) {
+    queueTimeMs = (int) Math.min(Integer.MAX_VALUE, nowMs - receivedMs);
   }
 
   DeliveryStarted createStarted() {
     return DeliveryStarted.newBuilder()
         .setPartition(delivery.getPartition())
         .setEpoch(delivery.getEpoch())
-        .setOverlapped(overlapped)
         .build();
-  }
-
-  boolean isLarge() {
-    return delivery.getSerializedSize() >= DeliveryMemory.MIN_LIMITED_BYTES;
   }
 
   DeliveryResult.Builder createResult() {
@@ -54,16 +67,14 @@ final class DeliveryTask {
         .setEpoch(delivery.getEpoch());
   }
 
-  void sendDecline() {
-    sink.queueResult(createResult().setDeclined(true).build());
+  void queueResult(DeliveryResult result) {
+    sink.queueResult(
+        queueTimeMs == 0 ? result : result.toBuilder().setQueueTimeMs(queueTimeMs).build());
+  }
+
+  void sendDecline(long nowMs) {
+    recordQueueTime(nowMs);
+    queueResult(createResult().setDeclined(true).build());
     sink.flushResults();
-  }
-
-  boolean isExclusive() {
-    return level == SuspectLevel.EXCLUSIVE;
-  }
-
-  boolean isSuspect() {
-    return level != SuspectLevel.NONE;
   }
 }

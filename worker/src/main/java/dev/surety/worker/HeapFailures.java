@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 final class HeapFailures {
   private static final int MAX_FAILURE_COUNT = 100;
 
-  private record Failure(long offset, SuspectLevel level, String error) {}
+  private record Failure(long offset, int lossCount, String error) {}
 
   private final Map<HostId, Failure> failures = new ConcurrentHashMap<>();
 
@@ -22,17 +22,19 @@ final class HeapFailures {
       failures.clear();
     }
     long offset = task.delivery.getEvents(result.getProcessedCount()).getOffset();
-    failures.put(task.host, new Failure(offset, task.level, result.getError()));
+    failures.put(task.host, new Failure(offset, task.delivery.getLossCount(), result.getError()));
   }
 
-  /** Returns the result that the node has missed, as the task's higher isolation shows, or null. */
+  /**
+   * Returns the result that the node has missed, as the task's higher loss_count shows, or null.
+   */
   @Nullable DeliveryResult takeMissedResult(DeliveryTask task) {
     Failure failure = failures.remove(task.host);
     if (failure == null
-        || task.level.compareTo(failure.level()) <= 0
+        || task.delivery.getLossCount() <= failure.lossCount()
         || task.delivery.getEvents(0).getOffset() != failure.offset()) {
       return null;
     }
-    return task.createResult().setError(failure.error()).build();
+    return task.createResult().setError(failure.error()).setEndangersWorker(true).build();
   }
 }

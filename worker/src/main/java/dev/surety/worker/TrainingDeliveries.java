@@ -22,7 +22,7 @@ final class TrainingDeliveries {
             .setBaseEpoch(1L << 59)
             .setStream("stream-" + number)
             .setProcessorId("training")
-            .setTraced(number % 500 == 0)
+            .setStartTimeoutMs(60_000)
             .setStateIncluded(true)
             .addState(createStateEntry("count", Integer.toString(number)))
             .addState(createStateEntry("note", '"' + "x".repeat(number % 2200) + '"'))

@@ -1,5 +1,7 @@
 package dev.surety.worker;
 
+import dev.surety.protocol.ProcessorDefinition;
+import dev.surety.protocol.WorkerHello;
 import dev.surety.worker.host.HostRunner;
 import dev.surety.worker.host.LoadedProcessor;
 import dev.surety.worker.host.StateCache;
@@ -48,12 +50,7 @@ public final class Worker implements AutoCloseable {
         new NodeConnections(
             options.nodeUrls(),
             new Credentials(options.tokenFile(), options.caFile()),
-            warmUp.handle(
-                (ignored, error) ->
-                    runner.createHello(id).toBuilder()
-                        .setLimitsMemory(true)
-                        .setAcceptsEncodedAttributes(true)
-                        .build()),
+            warmUp.handle((ignored, error) -> createHello(runner, id)),
             executor,
             onFatalError);
   }
@@ -106,6 +103,18 @@ public final class Worker implements AutoCloseable {
       closed = true;
       executor.close();
     }
+  }
+
+  private static WorkerHello createHello(HostRunner runner, String id) {
+    WorkerHello.Builder hello =
+        runner.createHello(id).toBuilder().setAcceptsEncodedAttributes(true);
+    for (ProcessorDefinition processor : hello.getProcessorsList()) {
+      int maxConcurrency = runner.getProcessor(processor.getId()).maxConcurrency();
+      if (maxConcurrency != Integer.MAX_VALUE) {
+        hello.putMaxConcurrency(processor.getId(), maxConcurrency);
+      }
+    }
+    return hello.build();
   }
 
   private void runTimer() {

@@ -25,12 +25,11 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The test's thread runs the ticks, so no result depends on the speed of the machine. */
@@ -133,125 +132,91 @@ class DeliveryExecutorTest implements ResultSink {
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "ISOLATION_PARALLEL, 1000, 0",
-    "ISOLATION_GROUP, 32, 32",
-    "ISOLATION_SERIAL, 1, 1",
-    "ISOLATION_EXCLUSIVE, 1, 0"
-  })
-  void limitsSuspectsByTheirIsolation(Isolation isolation, int firstCount, int laterCount)
-      throws Exception {
-    for (int index = 0; index < 1000; index++) {
-      submit(createDelivery("s" + index, index, "block").setIsolation(isolation));
-    }
-    assertStartedCount(firstCount);
-    runTicks(SuspectGate.MAX_HOLD_MS / DeliveryExecutor.TICK_MS + 1);
-    assertStartedCount(laterCount);
-  }
-
-  @Test
-  void startsNoSuspectBesideOneThatRunsAlone() throws Exception {
-    submit(createDelivery("a", 1, "block").setIsolation(Isolation.ISOLATION_SERIAL));
-    submit(createDelivery("b", 2, "block").setIsolation(Isolation.ISOLATION_PARALLEL));
-    assertStartedCount(1);
-    releases.release();
-    assertStartedCount(1);
-  }
-
-  @Test
-  void reportsEachSerialDeliveryThatOverlapsAnother() throws Exception {
-    submit(createSerialDelivery("a", 1));
-    assertStartedCount(1);
-    submit(createSerialDelivery("b", 2));
-    assertThat(writtenStartedMessages).singleElement().matches(each -> !each.getOverlapped());
-
-    runTicks(SuspectGate.MAX_HOLD_MS / DeliveryExecutor.TICK_MS + 1);
-    assertStartedCount(1);
-
-    assertThat(Stream.concat(startedMessages.stream(), writtenStartedMessages.stream()))
-        .filteredOn(DeliveryStarted::getOverlapped)
-        .extracting(DeliveryStarted::getEpoch)
-        .containsExactly(1L, 2L);
-  }
-
-  @Test
-  void sequentialDeliveriesWaitForEachOtherAndPauseNoOrdinaryOne() throws Exception {
-    submit(createSerialDelivery("a", 1).setSequential(true));
-    submit(createSerialDelivery("b", 2).setSequential(true));
-    submit(createSerialDelivery("c", 3));
-    submit(createDelivery("d", 4, "block").setIsolation(Isolation.ISOLATION_EXCLUSIVE));
-    runTicks(1000);
-    assertStartedCount(1);
-
-    submit(createDelivery("ordinary", 5, "ok"));
-    assertThat(results.take().getProcessedCount()).isEqualTo(1);
-    for (int count = 0; count < 3; count++) {
-      releases.release();
-      assertStartedCount(1);
+  @EnumSource(names = {"ISOLATION_SERIAL", "ISOLATION_EXCLUSIVE"})
+  void runsOneIsolatedDeliveryAtATimeAndAnnouncesEach(Isolation isolation) throws Exception {
+    submit(createDelivery("a", 1, "block").setIsolation(isolation));
+    submit(createDelivery("b", 2, "block").setIsolation(Isolation.ISOLATION_SERIAL));
+    submit(createDelivery("c", 3, "block").setIsolation(isolation).setProcessorId("limited"));
+    for (long epoch = 1; epoch <= 3; epoch++) {
       runTicks(1000);
-      assertStartedCount(0);
+      assertStartedCount(1);
+      assertThat(writtenStartedMessages).map(DeliveryStarted::getEpoch).containsExactly(epoch);
+      writtenStartedMessages.clear();
+      releases.release();
+      assertThat(results.take().getEpoch()).isEqualTo(epoch);
     }
   }
 
-  /** The processor "test" stands for the one whose events keep ending the worker. */
   @Test
-  void starvedDeliveriesOfOneProcessorCompleteBeforeThoseOfTheNextStart() throws Exception {
-    submit(createStarvedDelivery("crashing", 1, 8));
-    submit(createDelivery("new", 2, "block"));
-    submit(createStarvedDelivery("healthy", 3, 8).setProcessorId("limited"));
-    runTicks(CrashLoopGate.COLLECTION_MS / DeliveryExecutor.TICK_MS + 1);
+  void serialDeliveryPausesNoOrdinaryOne() throws Exception {
+    submit(createDelivery("a", 1, "block").setIsolation(Isolation.ISOLATION_SERIAL));
+    submit(createDelivery("b", 2, "block").setIsolation(Isolation.ISOLATION_EXCLUSIVE));
     assertStartedCount(1);
-    assertThat(results.take()).matches(result -> result.getEpoch() == 2 && result.getDeclined());
 
-    submit(createDelivery("new", 4, "block"));
-    assertStartedCount(0);
-    releases.release();
+    submit(createDelivery("ordinary", 3, "ok"));
 
-    assertThat(results.take().getEpoch()).isEqualTo(3);
-    assertStartedCount(2);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"8, 1 2", "9, 2", "10, 3 4", "11, 4"})
-  void eachLossGivesTheFirstRunToAnotherProcessorOrItsLikeliestSuspect(
-      int lossCount, String expectedEpochs) throws Exception {
-    submit(createStarvedDelivery("a", 1, 6).setProcessorId("limited"));
-    submit(createStarvedDelivery("b", 2, 7).setProcessorId("limited"));
-    submit(createStarvedDelivery("c", 3, 6));
-    submit(createStarvedDelivery("d", 4, lossCount));
-
-    runTicks(CrashLoopGate.COLLECTION_MS / DeliveryExecutor.TICK_MS + 1);
-
-    assertStartedCount(expectedEpochs.split(" ").length);
-    assertThat(writtenStartedMessages)
-        .extracting(started -> String.valueOf(started.getEpoch()))
-        .containsExactlyInAnyOrder(expectedEpochs.split(" "));
-    releases.release(4);
-    for (int count = 0; count < 4; count++) {
-      assertThat(results.take().getProcessedCount()).isEqualTo(1);
-    }
+    assertThat(results.take().getProcessedCount()).isEqualTo(1);
   }
 
   @Test
-  void drainDeclinesTheStarvedDeliveriesThatAreHeld() throws Exception {
-    submit(createStarvedDelivery("a", 1, 7));
+  void drainDeclinesTheIsolatedDeliveriesThatWait() throws Exception {
+    submit(createDelivery("a", 1, "block").setIsolation(Isolation.ISOLATION_SERIAL));
+    submit(createDelivery("b", 2, "block").setIsolation(Isolation.ISOLATION_SERIAL));
+    assertStartedCount(1);
 
     executor.startDraining();
-    runTicks(200);
+    runTicks(100);
 
-    assertThat(results).singleElement().matches(DeliveryResult::getDeclined);
+    assertThat(results).singleElement().matches(each -> each.getEpoch() == 2 && each.getDeclined());
   }
 
-  private Delivery.Builder createSerialDelivery(String stream, long epoch) {
-    return createDelivery(stream, epoch, "block")
-        .setIsolation(Isolation.ISOLATION_SERIAL)
-        .setTraced(true);
+  @Test
+  void declinesWhatCannotStartWithinItsStartTimeout() throws Exception {
+    for (int index = 0; index < 4; index++) {
+      submit(
+          createDelivery("s" + index, index, "block")
+              .setProcessorId("limited")
+              .setStartTimeoutMs(2000));
+    }
+    assertStartedCount(3);
+    submit(createDelivery("s0", 4, "ok").setProcessorId("limited").setStartTimeoutMs(2000));
+
+    runTicks(199);
+    assertThat(results).isEmpty();
+    runTicks(1);
+
+    assertThat(results)
+        .allMatch(result -> result.getDeclined() && result.getQueueTimeMs() == 2000)
+        .map(DeliveryResult::getEpoch)
+        .containsExactlyInAnyOrder(3L, 4L);
   }
 
-  private Delivery.Builder createStarvedDelivery(String stream, long epoch, int lossCount) {
-    return createSerialDelivery(stream, epoch)
-        .setIsolation(Isolation.ISOLATION_GROUP)
-        .setLossCount(lossCount);
+  @Test
+  void startsBackgroundDeliveriesLastAndReportsTheQueueTime() throws Exception {
+    for (int index = 0; index < 3; index++) {
+      submit(createDelivery("s" + index, index, "block").setProcessorId("limited"));
+    }
+    assertStartedCount(3);
+    submit(createDelivery("idle", 3, "ok").setProcessorId("limited").setBackground(true));
+    submit(createDelivery("live", 4, "ok").setProcessorId("limited"));
+    runTicks(30);
+
+    releases.release();
+
+    assertThat(results.take().getQueueTimeMs()).isZero();
+    assertThat(results.take())
+        .matches(each -> each.getEpoch() == 4 && each.getQueueTimeMs() == 300);
+    assertThat(results.take().getEpoch()).isEqualTo(3);
+  }
+
+  @Test
+  void timeoutEndangersTheWorkerOnlyWhileAnEarlierCallOfItsHostStillRuns() throws Exception {
+    for (int epoch = 1; epoch <= 2; epoch++) {
+      submit(createDelivery("s", epoch, "block"));
+      blockedEvents.acquire();
+      runTicks(TIMEOUT_TICK_COUNT + 1);
+      assertThat(results.take().getEndangersWorker()).isEqualTo(epoch == 2);
+    }
   }
 
   @Test
@@ -407,18 +372,18 @@ class DeliveryExecutorTest implements ResultSink {
   @Test
   void heapFailureThatTheNodeMissedAnswersTheRepeatedDeliveryOnce() throws Exception {
     submit(createDelivery("s", 1, "exhaust-heap"));
-    results.take();
-    // The node repeats a delivery with a higher isolation only if it got no result.
-    submit(createDelivery("s", 2, "exhaust-heap").setIsolation(Isolation.ISOLATION_PARALLEL));
+    assertThat(results.take().getEndangersWorker()).isTrue();
+    // The node repeats a delivery with a higher loss_count only if it got no result.
+    submit(createDelivery("s", 2, "exhaust-heap").setLossCount(1));
 
     DeliveryResult result = results.take();
 
     assertThat(result.getEpoch()).isEqualTo(2);
     assertThat(result.getError()).contains("OutOfMemoryError");
     assertThat(blockedEvents.availablePermits()).isEqualTo(1);
-    submit(createDelivery("s", 3, "exhaust-heap").setIsolation(Isolation.ISOLATION_PARALLEL));
+    submit(createDelivery("s", 3, "exhaust-heap").setLossCount(1));
     results.take();
-    submit(createDelivery("s", 4, "exhaust-heap").setIsolation(Isolation.ISOLATION_PARALLEL));
+    submit(createDelivery("s", 4, "exhaust-heap").setLossCount(1));
     results.take();
     assertThat(blockedEvents.availablePermits()).isEqualTo(3);
   }
@@ -431,10 +396,10 @@ class DeliveryExecutorTest implements ResultSink {
   @Test
   void blockedStreamsDoNotStarveOthers() throws Exception {
     for (int index = 0; index < 100; index++) {
-      submit(createDelivery("blocked-" + index, index, "block").setTraced(index == 0));
+      submit(createDelivery("blocked-" + index, index, "block"));
     }
     submit(createDelivery("a", 1000, "ok"));
-    submit(createDelivery("b", 1001, "ok").setTraced(true));
+    submit(createDelivery("b", 1001, "ok").setIsolation(Isolation.ISOLATION_SERIAL));
 
     runTicksUntil(() -> results.size() == 2);
 
@@ -478,7 +443,7 @@ class DeliveryExecutorTest implements ResultSink {
 
   @Test
   void tooManyAbandonedThreadsAreFatal() throws Exception {
-    int hungCount = DeliveryExecutor.MAX_ABANDONED_COUNT + 1;
+    int hungCount = EventTimeouts.MAX_ABANDONED_COUNT + 1;
     for (int index = 0; index < hungCount; index++) {
       submit(createDelivery("s" + index, index, "block"));
     }

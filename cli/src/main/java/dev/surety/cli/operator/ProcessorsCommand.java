@@ -112,6 +112,7 @@ public final class ProcessorsCommand {
                     createColumn("OFFSET", "event_offset"),
                     createColumn("PARKED", "parked"),
                     createColumn("FAILURES", "failure_count"),
+                    createColumn("AUTO RETRY", "auto_retry"),
                     createColumn("REASON", "reason"),
                     createColumn("FAILURE ID", "failure_id"),
                     new Column<>("ERROR", ProcessorsCommand::getFirstErrorLine)),

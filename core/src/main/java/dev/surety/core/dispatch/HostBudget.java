@@ -41,6 +41,12 @@ final class HostBudget {
               <= sharedBytes / RESERVED_DIVISOR;
     }
 
+    /** Leaves half of the shared part to live hosts. Is true while the processor has no host. */
+    boolean hasBackgroundCapacity() {
+      return usedBytes == 0
+          || totalBytes < context.settings().memory().scaleLimit(maxSharedBytes) / 2;
+    }
+
     void addHost(Host host) {
       addBytes(estimateBytes(host));
     }

@@ -24,7 +24,7 @@ final class HostPlanner {
   /** If the active builds differ, the earliest of their steps is taken. */
   enum Step {
     DELIVER,
-    /** The build was the last to fail at the event, and has tries left. */
+    /** The build was the last to fail at the event, and has tries left or is due for a retry. */
     REPEAT,
     /** The build has failed at the event before another one did. */
     REPEAT_ON_EARLIER_BUILD,
@@ -52,13 +52,15 @@ final class HostPlanner {
   }
 
   private final PartitionState state;
-  private final ProcessorQueue queue;
+  private final Host host;
+  private final WorkerPool workers;
   private final StreamKeys keys;
   private final Checkpoint checkpoint;
 
-  HostPlanner(PartitionState state, ProcessorQueue queue, StreamKeys keys, Checkpoint checkpoint) {
+  HostPlanner(PartitionState state, Host host, StreamKeys keys, Checkpoint checkpoint) {
     this.state = state;
-    this.queue = queue;
+    this.host = host;
+    workers = host.queue.workers;
     this.keys = keys;
     this.checkpoint = checkpoint;
   }
@@ -71,12 +73,12 @@ final class HostPlanner {
 
   /** Returns a plan for {@code preferred}, unless another active build has a better one. */
   Plan choosePlan(Build preferred) {
-    if (state.getDeployment(queue.processorId).getAwaitsUpgradeBuilds()) {
+    if (state.getDeployment(checkpoint.getProcessorId()).getAwaitsUpgradeBuilds()) {
       return new Plan(Step.DEFER, preferred); // The command that records them is in flight.
     }
     Plan best = planBuild(preferred);
-    if (queue.getActiveBuilds().size() > 1) {
-      for (Build build : queue.getActiveBuilds()) {
+    if (workers.getActiveBuilds().size() > 1) {
+      for (Build build : workers.getActiveBuilds()) {
         if (build.id() == checkpoint.getRebuildingBuildId()) {
           best = planBuild(build); // Two builds that restarted each other would never finish.
           break;
@@ -107,7 +109,7 @@ final class HostPlanner {
   private Plan deferUnlessRegistered(Plan plan) {
     int version = plan.build().getVersion();
     ProcessorFailure failure = checkpoint.getFailure();
-    int registeredVersion = state.getProcessor(queue.processorId).getVersion();
+    int registeredVersion = state.getProcessor(checkpoint.getProcessorId()).getVersion();
     if (version > registeredVersion && plan.step() == Step.PARK) {
       return new Plan(Step.DEFER, plan.build());
     }
@@ -206,14 +208,14 @@ final class HostPlanner {
   private Plan planEvent(Build build) {
     ProcessorFailure failure = checkpoint.getFailure();
     boolean hasFailed = hasFailed(build, FailureReason.FAILURE_REASON_EVENT_FAILED);
-    if (hasFailed && failure.getParked()) {
+    if (hasFailed && failure.getParked() && !host.isRetrying()) {
       return new Plan(Step.STAY_PARKED, build);
     }
-    if (checkpoint.hasRerunVersion() && !queue.supportsRerun()) {
+    if (checkpoint.hasRerunVersion() && !workers.supportsRerun()) {
       return planPark(build, FailureReason.FAILURE_REASON_RERUN_UNSUPPORTED);
     }
     // Otherwise the delivery finds the blocker, which saves a read for each host.
-    if (queue.getActiveBuilds().size() > 1
+    if (workers.getActiveBuilds().size() > 1
         && (checkpoint.hasFailure()
             || state.getStoredRecord(keys, checkpoint.getCursor()).hasTimerFired())) {
       DeliveryReader.Range range = readFirstEvent(build, Delivery.newBuilder());

@@ -6,7 +6,6 @@ import dev.surety.protocol.DeliveryResult;
 import dev.surety.protocol.EventOutput;
 import dev.surety.protocol.InputValidator;
 import dev.surety.protocol.InvalidInputException;
-import dev.surety.protocol.Isolation;
 import dev.surety.protocol.Limits;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -19,18 +18,21 @@ final class PendingDelivery {
   final int byteCount;
   final boolean stateIncluded;
   final boolean rebuilding;
-  final Isolation isolation;
+  final SuspectRange.Level level;
+  final Credit credit;
+  final long sentNs;
 
   /** The records that were read for the delivery. */
   final DeliveryReader.Range range;
 
-  /** The worker has called the processor for this delivery. */
+  /** The worker has reported that it has called the processor. */
   boolean started;
 
-  /** Another suspect has run beside this serial delivery. */
-  boolean overlapped;
+  /** The bytes that count against {@link #credit}. */
+  int creditBytes;
 
-  private int creditBytes;
+  /** How many deliveries the window of {@link #credit} had once this one was added. */
+  int windowCount;
 
   private final long[] eventOffsets;
 
@@ -39,36 +41,41 @@ final class PendingDelivery {
       WorkerSlot slot,
       CheckpointCondition condition,
       Delivery delivery,
-      DeliveryReader.Range range) {
+      DeliveryReader.Range range,
+      long sentNs) {
     this.host = host;
     this.slot = slot;
     this.condition = condition;
     this.range = range;
+    this.sentNs = sentNs;
     byteCount = delivery.getSerializedSize();
     creditBytes = byteCount;
+    credit = slot.getCredit(host);
     stateIncluded = delivery.getStateIncluded();
     rebuilding = condition.getCursor() < delivery.getRebuildUntilOffset();
-    isolation = delivery.getIsolation();
+    level = host.suspects.getLevel(condition.getCursor());
     eventOffsets = new long[delivery.getEventsCount()];
     Arrays.setAll(eventOffsets, index -> delivery.getEvents(index).getOffset());
   }
 
   /** Whether the worker ran nothing else, so that its loss counts as a failure. */
   boolean isRunningAlone() {
-    return started && isolation == Isolation.ISOLATION_EXCLUSIVE;
+    return started && level == SuspectRange.Level.EXCLUSIVE;
   }
 
-  void markStarted(boolean overlapped) {
+  void markStarted() {
     started = true;
-    this.overlapped |= overlapped;
-    if (slot.worker.getHello().getLimitsMemory()) {
-      slot.returnByteCredit(creditBytes);
-      creditBytes = 0;
-    }
+    credit.limitBytes(this, 0);
+  }
+
+  void takeCredit() {
+    credit.addDelivery(this);
+    slot.suspectCount += level.isLimited() ? 1 : 0;
   }
 
   void returnCredit() {
-    slot.returnCredit(creditBytes);
+    credit.removeDelivery(this);
+    slot.suspectCount -= level.isLimited() ? 1 : 0;
   }
 
   /** Returns the cursor after the first {@code processedCount} events. */

@@ -21,20 +21,20 @@ final class ProcessorLag {
       ProcessorQueue queue,
       Collection<Host> hosts,
       Collection<PendingDelivery> deliveries) {
-    Predicate<Host> matches = host -> host.id.processorId().equals(queue.processorId);
+    Predicate<Host> matches = host -> host.queue.equals(queue);
     long lagMs =
         Stream.concat(
-                queue.streamQueuedHosts().limit(SAMPLE_COUNT),
+                queue.streamLiveHosts().filter(host -> !host.isRetrying()).limit(SAMPLE_COUNT),
                 deliveries.stream()
                     .map(delivery -> delivery.host)
-                    .filter(matches)
+                    .filter(host -> matches.test(host) && !host.background && !host.isRetrying())
                     .limit(SAMPLE_COUNT))
             .mapToLong(host -> getLagMs(context, host.id))
             .max()
             .orElse(0);
     return ProcessorStatistics.newBuilder()
         .setBehindHostCount(hosts.stream().filter(matches).count())
-        .setParkedHostCount(queue.parkedHosts.size())
+        .setParkedHostCount(queue.parkedHosts.getCount())
         .setLagMs(lagMs)
         .build();
   }

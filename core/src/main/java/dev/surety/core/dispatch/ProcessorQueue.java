@@ -1,9 +1,6 @@
 package dev.surety.core.dispatch;
 
-import dev.surety.core.processor.Build;
-import dev.surety.core.state.PartitionState;
-import dev.surety.protocol.Declarations;
-import dev.surety.protocol.ProcessorDefinition;
+import dev.surety.core.dispatch.Host.State;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -11,221 +8,142 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.SequencedCollection;
+import java.util.SequencedSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** One processor's hosts that wait for a worker, in round-robin order, and its workers. */
+/**
+ * One processor's hosts that wait for a worker. Each has one turn in round-robin order, and live
+ * hosts precede background rebuilds.
+ */
 final class ProcessorQueue {
+  /** More background commands would delay those of live hosts in the log. */
+  private static final int MAX_ACTIVE_BACKGROUND_COUNT = 128;
+
   final String processorId;
+  final WorkerPool workers = new WorkerPool();
+  final ParkedHosts parkedHosts;
 
-  /** Only this class changes it, as it does {@link #parkedHosts}. */
-  final Deque<Host> readyHosts = new ArrayDeque<>();
-
-  /** Hosts whose state takes several tasks to read. Only the first holds a part of it. */
+  /** Only the first holds a part of its state. */
   final Deque<Host> loadingHosts = new ArrayDeque<>();
 
-  final Set<Host> parkedHosts = new LinkedHashSet<>();
+  /** The background hosts whose state {@link State#occupiesLeader}. */
+  int activeBackgroundCount;
 
-  /** Hosts that a standby version must not take, until the workers or the registration change. */
+  /** The last time at which the processor had no responsive worker. */
+  long lastUnservedNs = Long.MIN_VALUE;
+
+  private final Deque<Host> liveHosts = new ArrayDeque<>();
+  private final SequencedSet<Host> backgroundHosts = new LinkedHashSet<>();
   private final List<Host> deferredHosts = new ArrayList<>();
+  private final Map<WorkerPool.Candidates, Deque<Host>> waitingHosts = new LinkedHashMap<>();
 
-  /** Hosts that wait for credit of one build, while the others take other hosts. */
-  private final Map<Build, Deque<Host>> waitingHosts = new LinkedHashMap<>();
-
-  final List<WorkerSlot> slots = new ArrayList<>();
-
-  final HostBudget.Share readyShare;
-
-  /** Whether a parked host was left to a rescan. Then {@link #parkedHosts} is not empty. */
-  boolean hasOmittedParkedHost;
-
-  private final HostBudget.Share parkedShare;
-  private List<WorkerSlot> activeSlots = List.of();
-  private Map<Build, List<WorkerSlot>> activeSlotsByBuild = Map.of();
-  private @Nullable ProcessorDefinition lastRegistered;
-  private boolean supportsRerun;
-  private @Nullable ProcessorDefinition successor;
+  /** Counts the ready, waiting and deferred hosts. */
+  private final HostBudget.Share share;
 
   ProcessorQueue(String processorId, HostBudget readyBudget, HostBudget parkedBudget) {
     this.processorId = processorId;
-    readyShare = readyBudget.new Share();
-    parkedShare = parkedBudget.new Share();
+    share = readyBudget.new Share();
+    parkedHosts = new ParkedHosts(parkedBudget.new Share());
   }
 
-  void addFirstReadyHost(Host host) {
-    readyHosts.addFirst(host);
-    readyShare.addHost(host);
+  boolean hasCapacity(boolean background) {
+    return background ? share.hasBackgroundCapacity() : share.hasCapacity();
   }
 
-  void addLastReadyHost(Host host) {
-    readyHosts.addLast(host);
-    readyShare.addHost(host);
+  int getLiveHostCount() {
+    return liveHosts.size();
   }
 
-  Host removeFirstReadyHost() {
-    Host host = readyHosts.removeFirst();
-    readyShare.removeHost(host);
-    return host;
+  /** Returns how long the first live host has waited while the processor had a worker. */
+  long getQueueDelayNs(long nowNs) {
+    Host first = liveHosts.peekFirst();
+    return first == null ? 0 : nowNs - Math.max(first.readySinceNs, lastUnservedNs);
   }
 
-  /** A deferred host counts like a ready one. */
+  void addFirstHost(Host host) {
+    addHost(host, State.READY);
+    getReadyHosts(host).addFirst(host);
+  }
+
+  void addLastHost(Host host) {
+    addHost(host, State.READY);
+    getReadyHosts(host).addLast(host);
+  }
+
   void addDeferredHost(Host host) {
+    addHost(host, State.DEFERRED);
     deferredHosts.add(host);
-    readyShare.addHost(host);
   }
 
-  void resumeDeferredHosts() {
-    readyHosts.addAll(deferredHosts);
+  void addWaitingHost(Host host, WorkerPool.Candidates candidates) {
+    addHost(host, State.WAITING);
+    waitingHosts.computeIfAbsent(candidates, unused -> new ArrayDeque<>()).addLast(host);
+  }
+
+  /** Takes a ready host, which is the next one or a background one. Returns it, unassigned. */
+  Host removeHost(Host host) {
+    getReadyHosts(host).remove(host);
+    return leaveState(host, State.READY);
+  }
+
+  /** Makes the deferred and waiting hosts ready, because the workers have changed. */
+  void releaseHeldHosts() {
+    deferredHosts.forEach(host -> addLastHost(leaveState(host, State.DEFERRED)));
     deferredHosts.clear();
-    waitingHosts.values().forEach(readyHosts::addAll);
+    for (Deque<Host> hosts : waitingHosts.values()) {
+      hosts.reversed().forEach(host -> addFirstHost(leaveState(host, State.WAITING)));
+    }
     waitingHosts.clear();
   }
 
-  /** Such a host counts like a ready one. */
-  void addWaitingHost(Host host, Build build) {
-    waitingHosts.computeIfAbsent(build, unused -> new ArrayDeque<>()).addLast(host);
-    readyShare.addHost(host);
+  /** Returns the live hosts that wait for a worker, those that have waited longest first. */
+  Stream<Host> streamLiveHosts() {
+    return Stream.concat(
+        waitingHosts.values().stream().map(Deque::getFirst).filter(host -> !host.background),
+        liveHosts.stream());
   }
 
-  /** Returns the hosts that wait for a worker, those that have waited longest first. */
-  Stream<Host> streamQueuedHosts() {
-    return Stream.concat(waitingHosts.values().stream().map(Deque::getFirst), readyHosts.stream());
+  /** Returns the ready host whose turn it is, or null. A waiting one with credit goes first. */
+  @Nullable Host findNextHost() {
+    if (!waitingHosts.isEmpty()) {
+      releaseWaitingHost();
+    }
+    if (!liveHosts.isEmpty()) {
+      return liveHosts.getFirst();
+    }
+    return backgroundHosts.isEmpty() || activeBackgroundCount >= MAX_ACTIVE_BACKGROUND_COUNT
+        ? null
+        : backgroundHosts.getFirst();
   }
 
-  /** Returns whether {@link #readyHosts} has a host, after it got one whose build has credit. */
-  boolean findReadyHost() {
+  private void releaseWaitingHost() {
     for (var entries = waitingHosts.entrySet().iterator(); entries.hasNext(); ) {
       var entry = entries.next();
       Deque<Host> hosts = entry.getValue();
-      if (chooseSlot(hosts.getFirst().id.stream(), entry.getKey()) != null) {
-        readyHosts.addFirst(hosts.removeFirst());
+      if (entry.getKey().chooseSlot(hosts.getFirst()) != null
+          && (liveHosts.isEmpty() || !entry.getKey().background())) {
+        addFirstHost(leaveState(hosts.removeFirst(), State.WAITING));
         if (hosts.isEmpty()) {
           entries.remove();
         }
-        return true;
+        return;
       }
     }
-    return !readyHosts.isEmpty();
   }
 
-  /** Returns false if the budget of parked hosts has no capacity. */
-  boolean tryAddParkedHost(Host host) {
-    if (!parkedShare.hasCapacity()) {
-      hasOmittedParkedHost = true;
-      return false;
-    }
-    parkedHosts.add(host);
-    parkedShare.addHost(host);
-    return true;
+  private SequencedCollection<Host> getReadyHosts(Host host) {
+    return host.background ? backgroundHosts : liveHosts;
   }
 
-  /** Returns whether {@code host} was parked. */
-  boolean removeParkedHost(Host host) {
-    boolean wasParked = parkedHosts.remove(host);
-    if (wasParked) {
-      parkedShare.removeHost(host);
-    }
-    return wasParked;
+  private void addHost(Host host, State state) {
+    host.enterState(state);
+    share.addHost(host);
   }
 
-  /**
-   * Selects the workers that get events: those of the highest connected version, if they declare
-   * the event types and state version of {@code registered}. Those that support reruns take
-   * precedence. Returns whether the change can release a parked host.
-   */
-  boolean selectActiveSlots(PartitionState state, ProcessorDefinition registered) {
-    List<WorkerSlot> connected =
-        slots.stream()
-            .filter(slot -> !slot.draining)
-            .filter(slot -> slot.worker.getHello().getFeatureVersion() <= state.getFeatureVersion())
-            .toList();
-    int version = connected.stream().mapToInt(slot -> slot.build.getVersion()).max().orElse(0);
-    List<WorkerSlot> highest =
-        connected.stream().filter(slot -> slot.build.getVersion() == version).toList();
-    List<WorkerSlot> compatible =
-        highest.stream()
-            .filter(slot -> Declarations.areCompatible(slot.build.definition(), registered))
-            .toList();
-    if (compatible.isEmpty()) {
-      deactivateSlots();
-      successor = highest.isEmpty() ? null : highest.getFirst().build.definition();
-      return false;
-    }
-    boolean supportedRerun = supportsRerun;
-    Set<Build> previousBuilds = getActiveBuilds();
-    ProcessorDefinition previous = lastRegistered;
-    supportsRerun = compatible.stream().anyMatch(slot -> slot.supportsRerun);
-    activeSlots = compatible.stream().filter(slot -> slot.supportsRerun == supportsRerun).toList();
-    activeSlotsByBuild =
-        activeSlots.stream()
-            .collect(
-                Collectors.groupingBy(slot -> slot.build, LinkedHashMap::new, Collectors.toList()));
-    successor = null;
-    lastRegistered = registered;
-    return !getActiveBuilds().equals(previousBuilds)
-        || !Objects.equals(registered, previous)
-        || supportsRerun != supportedRerun;
-  }
-
-  Set<Build> getActiveBuilds() {
-    return activeSlotsByBuild.keySet();
-  }
-
-  boolean supportsRerun() {
-    return supportsRerun;
-  }
-
-  boolean hasResponsiveSlot() {
-    return activeSlots.stream().anyMatch(slot -> !slot.silent);
-  }
-
-  /** Returns whether any worker has fallen silent or has returned since the last call. */
-  boolean updateSilence() {
-    boolean changed = false;
-    for (WorkerSlot slot : slots) {
-      if (slot.silent != slot.worker.isSilent()) {
-        slot.silent = !slot.silent;
-        changed = true;
-      }
-    }
-    return changed;
-  }
-
-  void deactivateSlots() {
-    activeSlots = List.of();
-    activeSlotsByBuild = Map.of();
-    successor = null;
-  }
-
-  boolean hasActiveSlot() {
-    return !activeSlots.isEmpty();
-  }
-
-  /** Returns the connected definition that gets events once it is registered, or null. */
-  @Nullable ProcessorDefinition getSuccessor() {
-    return successor;
-  }
-
-  /** Returns the active worker for {@code stream}, or null if none has credit. */
-  @Nullable WorkerSlot chooseSlot(String stream) {
-    return chooseSlot(stream, activeSlots);
-  }
-
-  /** Like {@link #chooseSlot(String)}, but only among the workers of {@code build}. */
-  @Nullable WorkerSlot chooseSlot(String stream, Build build) {
-    return chooseSlot(stream, activeSlotsByBuild.getOrDefault(build, List.of()));
-  }
-
-  private static @Nullable WorkerSlot chooseSlot(String stream, List<WorkerSlot> candidates) {
-    WorkerSlot best = null;
-    for (WorkerSlot slot : candidates) {
-      if (!slot.silent && slot.hasCredit() && (best == null || slot.isPreferredTo(best, stream))) {
-        best = slot;
-      }
-    }
-    return best;
+  private Host leaveState(Host host, State state) {
+    share.removeHost(host);
+    return host.leaveState(state);
   }
 }

@@ -57,19 +57,17 @@ final class RunningProcessorReporter {
   void reportUpgradeBuilds(ProcessorQueue queue) {
     String id = queue.processorId;
     if (!context.state().getDeployment(id).getAwaitsUpgradeBuilds()
-        || queue.slots.isEmpty()
+        || queue.workers.slots.isEmpty()
         || !upgradingIds.add(id)) {
       return;
     }
     List<WorkerSlot> earlierSlots =
-        queue.slots.stream()
-            .filter(slot -> slot.worker.getHello().getFeatureVersion() == 0)
-            .toList();
+        queue.workers.slots.stream().filter(slot -> slot.legacy).toList();
     RecordUpgradeBuilds.Builder builds =
         RecordUpgradeBuilds.newBuilder()
             .setProcessorId(id)
             .addAllBuildIds(
-                (earlierSlots.isEmpty() ? queue.slots : earlierSlots)
+                (earlierSlots.isEmpty() ? queue.workers.slots : earlierSlots)
                     .stream().map(slot -> slot.build.id()).distinct().toList());
     context
         .batcher()

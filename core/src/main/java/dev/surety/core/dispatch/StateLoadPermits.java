@@ -22,7 +22,7 @@ final class StateLoadPermits {
     if (reservedBytes.containsKey(queue)) {
       return true;
     }
-    if (budget.tryReserve(stateBytes)) {
+    if (context.reservation().tryReserve(budget, stateBytes)) {
       reservedBytes.put(queue, stateBytes);
       return true;
     }
@@ -36,12 +36,7 @@ final class StateLoadPermits {
   void releasePermit(ProcessorQueue queue) {
     Long byteCount = reservedBytes.remove(queue);
     if (byteCount != null) {
-      budget.release(byteCount);
+      context.reservation().release(budget, byteCount);
     }
-  }
-
-  void close() {
-    reservedBytes.values().forEach(budget::release);
-    reservedBytes.clear();
   }
 }

@@ -98,7 +98,6 @@ final class PartitionLeader implements StateObserver {
   }
 
   void close() {
-    dispatcher.close();
     reconciler.close();
     cleanups.close();
     requests.close();

@@ -52,6 +52,12 @@ public final class FailureApplier {
                 addBuildId(
                     isSameCause ? previous.getFailedBuildIdsList() : List.of(),
                     command.getBuildId()));
+    if (stream.state.isApplying(Rule.PARKED_RETRIES)) {
+      failure.setEndangersWorker(command.getEndangersWorker());
+      if (failureCount > MAX_FAILURE_COUNT && !command.getPermanent()) {
+        failure.setTimeMs(previous.getTimeMs()); // Bulk actions select by the time of the park.
+      }
+    }
     failure.setFailureId(
         isSameCause && previous.getProcessorVersion() == command.getProcessorVersion()
             ? Failures.getId(previous)

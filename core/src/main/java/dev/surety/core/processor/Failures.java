@@ -39,6 +39,15 @@ public final class Failures {
         : FailureReason.FAILURE_REASON_EVENT_FAILED;
   }
 
+  /**
+   * Whether the leader keeps retrying a parked event. Release 0.3.0 stored no reason, and so did
+   * not record whether the event had ended its worker.
+   */
+  public static boolean allowsRetries(ProcessorFailure failure) {
+    return failure.getReason() == FailureReason.FAILURE_REASON_EVENT_FAILED
+        && !failure.getEndangersWorker();
+  }
+
   /** Never returns 0. */
   public static long getId(ProcessorFailure failure) {
     return failure.getFailureId() != 0 ? failure.getFailureId() : computeId("", failure);

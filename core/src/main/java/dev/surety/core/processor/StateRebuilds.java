@@ -134,7 +134,10 @@ public final class StateRebuilds {
       int version,
       long buildId) {
     result.setRebuildingVersion(version).setRebuildingBuildId(buildId);
-    if (!previous.hasWriterVersion() && previous.getStateBytes() > 0) {
+    // What an unfinished rebuild has stored names no writer either.
+    if (!previous.hasWriterVersion()
+        && previous.getStateBytes() > 0
+        && previous.getRebuildingBuildId() == 0) {
       // The state predates feature version 2, so a rolled-back version may have written it.
       state.getDeployment(previous.getProcessorId()).getRolledBackDefinitionsList().stream()
           .mapToInt(ProcessorDefinition::getVersion)

@@ -4,6 +4,7 @@ import dev.surety.core.port.WorkerLink;
 import dev.surety.node.BarrierTimeoutException;
 import dev.surety.node.ProcessLimits;
 import dev.surety.node.WorkerRegistry;
+import dev.surety.protocol.BudgetReservation;
 import dev.surety.protocol.DeliveredEvent;
 import dev.surety.protocol.Delivery;
 import dev.surety.protocol.EncodedAttributes;
@@ -88,6 +89,7 @@ final class WorkerConnection implements WorkerLink {
   private final Supplier<Registrations> registrations;
   private final Consumer<WorkerConnection> onClosed;
   private final WorkerFrames receivedFrames = new WorkerFrames();
+  private final BudgetReservation reservation = new BudgetReservation("worker");
   private volatile State state = State.AWAITING_HELLO;
   private volatile WorkerHello hello = WorkerHello.getDefaultInstance();
   private Map<String, String> sentNodeUrls = Map.of();
@@ -124,6 +126,7 @@ final class WorkerConnection implements WorkerLink {
         eventLoop.scheduleWithFixedDelay(
             this::runTick, intervalMs, intervalMs, TimeUnit.MILLISECONDS);
     channel.closeFuture().addListener(_ -> timer.cancel(false));
+    channel.closeFuture().addListener(_ -> reservation.close());
   }
 
   /** Returns nothing unless the worker is registered. */
@@ -365,8 +368,8 @@ final class WorkerConnection implements WorkerLink {
     ChannelPromise written = channel.newPromise();
     if (length >= MIN_BUDGETED_BYTES) {
       ResourceBudget budget = registry.getMemory().deliveries;
-      budget.forceReserve(length);
-      written.addListener(_ -> budget.release(length));
+      reservation.forceReserve(budget, length);
+      written.addListener(_ -> reservation.release(budget, length));
     }
     // A direct write on the event loop would pass the queued writes of other threads.
     try {
@@ -402,6 +405,16 @@ final class WorkerConnection implements WorkerLink {
           "processors: expected 1 to %d, actual %d"
               .formatted(MAX_PROCESSOR_COUNT, hello.getProcessorsCount()));
     }
+    hello
+        .getMaxConcurrencyMap()
+        .forEach(
+            (id, count) -> {
+              if (count < 1) {
+                throw new InvalidInputException(
+                    "max_concurrency of \"%s\": expected at least 1, actual %d"
+                        .formatted(id, count));
+              }
+            });
     Set<String> ids = new HashSet<>();
     for (ProcessorDefinition processor : hello.getProcessorsList()) {
       WorkerProtocol.validateProcessor(processor);

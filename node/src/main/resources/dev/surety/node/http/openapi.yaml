@@ -176,6 +176,7 @@ components:
         reason: {$ref: "#/components/schemas/FailureReason"}
         failed_build_ids: {type: array, items: {type: string}, description: Any other build tries again}
         parked: {type: boolean}
+        auto_retry: {type: boolean, description: Whether the event is tried again without an operator or another build}
         failure_count: {type: integer}
         error: {type: string}
         time: {$ref: "#/components/schemas/Time"}

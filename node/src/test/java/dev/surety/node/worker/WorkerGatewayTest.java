@@ -17,6 +17,7 @@ import dev.surety.protocol.DeliveryStarted;
 import dev.surety.protocol.EncodedAttributes;
 import dev.surety.protocol.ErrorCode;
 import dev.surety.protocol.InvalidInputException;
+import dev.surety.protocol.Isolation;
 import dev.surety.protocol.Member;
 import dev.surety.protocol.NodeMessage;
 import dev.surety.protocol.WorkerFrames;
@@ -121,13 +122,14 @@ class WorkerGatewayTest {
   }
 
   @Test
-  void announcesEachTracedDeliveryAfterTheResultOfThePreviousOne() throws Exception {
+  void announcesEachIsolatedDeliveryAfterTheResultOfThePreviousOne() throws Exception {
     startWorker(FakeNode.TOKEN, node.getUrl());
     WorkerLink link = node.takeCall(FakeNode.Added.class).worker();
 
     link.sendDeliveries(
         LongStream.range(0, 50)
-            .mapToObj(epoch -> createDelivery(epoch, 1).setTraced(true).build())
+            .mapToObj(
+                epoch -> createDelivery(epoch, 1).setIsolation(Isolation.ISOLATION_SERIAL).build())
             .toList());
 
     for (long epoch = 0; epoch < 50; epoch++) {

@@ -67,6 +67,7 @@ public final class SimulatedCluster {
   final SimulatedRestore restore = new SimulatedRestore(this);
   final StateChecker stateChecker = new StateChecker();
   final SimulatedArchive archive;
+  final SimulatedWorkerFaults workerFaults;
   final List<NodeProcess> processes = new ArrayList<>();
   final boolean restoresCopies;
   final boolean rerunsEvents;
@@ -96,6 +97,7 @@ public final class SimulatedCluster {
     rerunsEvents = seed >= FIRST_RERUN_SEED;
     removesProcessor = seed >= FIRST_REMOVAL_SEED;
     changesDeclarations = seed % 3 == 0;
+    workerFaults = new SimulatedWorkerFaults(timeline, seed % 11 == 4);
 
     archive = new SimulatedArchive(this, seed >= FIRST_ARCHIVE_SEED && seed < FIRST_BILLING_SEED);
     runsBilling =
@@ -387,6 +389,9 @@ public final class SimulatedCluster {
     for (int index = 0; index < WORKER_COUNT; index++) {
       workers.add(new SimulatedWorker(this, processors));
     }
+    if (isUpgraded()) {
+      workerFaults.injectFaults(workers);
+    }
   }
 
   void publishConfiguration(ClusterConfiguration.Builder changed) {
@@ -400,6 +405,7 @@ public final class SimulatedCluster {
   private Map<String, Long> countRecords() {
     Map<String, Long> counts = new TreeMap<>(checker.deploys.counts);
     counts.putAll(checker.archive.counts);
+    counts.putAll(workerFaults.counts);
     for (String stream : SimulatedClients.STREAMS) {
       for (var record : checker.getRecords(stream)) {
         counts.merge(RecordEvents.getType(record), 1L, Long::sum);

@@ -139,8 +139,8 @@ class BuildMutantTest extends MutantTest {
                 "core.metadata.DeclarationRulesTest#refusesAHigherStateVersionWithoutADeclaration")),
         new Mutant(
             "EARLIER_WORKER_DROPS_FIELDS",
-            "core.dispatch.Dispatcher",
-            "slot.protectUnknownFields(builder);",
+            "core.dispatch.HostSteps",
+            "slot.adaptToRelease(delivery);",
             "",
             Detector.runTest(
                 "core.TimerOwnershipTest#protectsTimersAndFieldsOfABuildWhoseOrderThePartitionCannotKnow")));

@@ -10,7 +10,7 @@ class DeployMutantTest extends MutantTest {
     return List.of(
         new Mutant(
             "OLD_CODE_GETS_NEW_TYPES",
-            "core.dispatch.ProcessorQueue",
+            "core.dispatch.WorkerPool",
             "Declarations.areCompatible(slot.build.definition(), registered)",
             "slot.build.definition().getStateVersion() == registered.getStateVersion()",
             Detector.simulate("undeclared type")),

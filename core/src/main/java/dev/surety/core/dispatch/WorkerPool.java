@@ -1,0 +1,190 @@
+package dev.surety.core.dispatch;
+
+import dev.surety.core.port.WorkerLink;
+import dev.surety.core.processor.Build;
+import dev.surety.core.state.PartitionState;
+import dev.surety.protocol.Declarations;
+import dev.surety.protocol.ProcessorDefinition;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The workers of one processor, and the choice among those that get its events. */
+final class WorkerPool {
+  /**
+   * The workers that may take a host.
+   *
+   * @param maxSuspectCount see {@link SuspectRange.Level#maxSuspectCount}
+   */
+  record Candidates(List<WorkerSlot> slots, int maxSuspectCount, boolean background) {
+    /** Returns null if none of them has credit. */
+    @Nullable WorkerSlot chooseSlot(Host host) {
+      return WorkerPool.chooseSlot(host, slots, maxSuspectCount);
+    }
+  }
+
+  final List<WorkerSlot> slots = new ArrayList<>();
+
+  private final CrashLoop crashLoop = new CrashLoop();
+  private List<WorkerSlot> activeSlots = List.of();
+  private Map<Build, List<WorkerSlot>> activeSlotsByBuild = Map.of();
+  private @Nullable ProcessorDefinition lastRegistered;
+  private boolean supportsRerun;
+  private boolean reportsDanger;
+  private @Nullable ProcessorDefinition successor;
+
+  void addWorker(
+      WorkerLink worker, ProcessorDefinition processor, long connectionIndex, long nowNs) {
+    long delayNs =
+        crashLoop.getStartDelayNs(worker.getHello(), Build.of(worker.getHello(), processor), nowNs);
+    var slot = new WorkerSlot(worker, processor, connectionIndex, nowNs + delayNs);
+    slot.advanceTime(nowNs);
+    slots.add(slot);
+  }
+
+  void removeWorker(WorkerLink worker, long connectionCount, long nowNs) {
+    for (WorkerSlot slot : slots) {
+      if (slot.worker.equals(worker)) {
+        crashLoop.recordLoss(slot, connectionCount, nowNs);
+      }
+    }
+    slots.removeIf(slot -> slot.worker.equals(worker));
+  }
+
+  /**
+   * Selects the workers that get events: those of the highest connected version, if they declare
+   * the event types and state version of {@code registered}. Those that support reruns take
+   * precedence. Returns whether the change can release a parked host.
+   */
+  boolean selectActiveSlots(PartitionState state, ProcessorDefinition registered) {
+    List<WorkerSlot> connected =
+        slots.stream()
+            .filter(slot -> !slot.draining)
+            .filter(slot -> slot.worker.getHello().getFeatureVersion() <= state.getFeatureVersion())
+            .toList();
+    int version = connected.stream().mapToInt(slot -> slot.build.getVersion()).max().orElse(0);
+    List<WorkerSlot> highest =
+        connected.stream().filter(slot -> slot.build.getVersion() == version).toList();
+    List<WorkerSlot> compatible =
+        highest.stream()
+            .filter(slot -> Declarations.areCompatible(slot.build.definition(), registered))
+            .toList();
+    if (compatible.isEmpty()) {
+      deactivateSlots();
+      successor = highest.isEmpty() ? null : highest.getFirst().build.definition();
+      return false;
+    }
+    boolean supportedRerun = supportsRerun;
+    Set<Build> previousBuilds = getActiveBuilds();
+    ProcessorDefinition previous = lastRegistered;
+    supportsRerun = compatible.stream().anyMatch(slot -> slot.supportsRerun);
+    activeSlots = compatible.stream().filter(slot -> slot.supportsRerun == supportsRerun).toList();
+    activeSlotsByBuild =
+        activeSlots.stream()
+            .collect(
+                Collectors.groupingBy(slot -> slot.build, LinkedHashMap::new, Collectors.toList()));
+    reportsDanger = activeSlots.stream().noneMatch(slot -> slot.legacy);
+    successor = null;
+    lastRegistered = registered;
+    return !getActiveBuilds().equals(previousBuilds)
+        || !Objects.equals(registered, previous)
+        || supportsRerun != supportedRerun;
+  }
+
+  void deactivateSlots() {
+    activeSlots = List.of();
+    activeSlotsByBuild = Map.of();
+    reportsDanger = false;
+    successor = null;
+  }
+
+  /** Returns whether any worker has fallen silent or has returned since the last call. */
+  boolean advanceTime(long nowNs) {
+    boolean changed = false;
+    for (WorkerSlot slot : slots) {
+      slot.advanceTime(nowNs);
+      if (slot.silent != slot.worker.isSilent()) {
+        slot.silent = !slot.silent;
+        changed = true;
+      }
+    }
+    return changed;
+  }
+
+  Set<Build> getActiveBuilds() {
+    return activeSlotsByBuild.keySet();
+  }
+
+  boolean supportsRerun() {
+    return supportsRerun;
+  }
+
+  /** A worker of release 0.3.0 does not report that an event endangers it. */
+  boolean canRetryParkedEvents() {
+    return reportsDanger;
+  }
+
+  boolean hasActiveSlot() {
+    return !activeSlots.isEmpty();
+  }
+
+  boolean hasResponsiveSlot() {
+    for (WorkerSlot slot : activeSlots) {
+      if (slot.isResponsive()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns the connected definition that gets events once it is registered, or null. */
+  @Nullable ProcessorDefinition getSuccessor() {
+    return successor;
+  }
+
+  /** Returns the active worker for {@code host}, or null if none has credit. */
+  @Nullable WorkerSlot chooseSlot(Host host) {
+    return chooseSlot(host, activeSlots, Integer.MAX_VALUE);
+  }
+
+  /**
+   * After a failure, the only candidate is the stream's next worker. One that fails every event at
+   * once always has credit, and would otherwise get the retries too.
+   */
+  Candidates findCandidates(Host host, Build build, int maxSuspectCount) {
+    List<WorkerSlot> candidates = activeSlotsByBuild.getOrDefault(build, List.of());
+    if (host.failedWorkerWeight.isPresent()) {
+      // In descending order of weight, wrapping around, so that the tries visit every worker.
+      long failedWeight = host.failedWorkerWeight.getAsLong();
+      candidates =
+          candidates.stream()
+              .filter(WorkerSlot::isResponsive)
+              .min(
+                  Comparator.comparing(
+                      slot -> failedWeight - slot.getWeight(host.id.stream()) - 1,
+                      Long::compareUnsigned))
+              .map(List::of)
+              .orElse(candidates);
+    }
+    return new Candidates(candidates, maxSuspectCount, host.background);
+  }
+
+  private static @Nullable WorkerSlot chooseSlot(
+      Host host, List<WorkerSlot> candidates, int maxSuspectCount) {
+    WorkerSlot best = null;
+    for (WorkerSlot slot : candidates) {
+      if (slot.canTake(host)
+          && slot.suspectCount < maxSuspectCount
+          && (best == null || slot.isPreferredTo(best, host.id.stream()))) {
+        best = slot;
+      }
+    }
+    return best;
+  }
+}

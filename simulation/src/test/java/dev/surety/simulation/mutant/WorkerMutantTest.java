@@ -1,0 +1,50 @@
+package dev.surety.simulation.mutant;
+
+import java.util.List;
+
+class WorkerMutantTest extends MutantTest {
+  private static final String STALL = "work never settled";
+
+  @Override
+  List<Mutant> listMutants() {
+    return List.of(
+        new Mutant(
+            "PARKED_EVENT_IS_NEVER_RETRIED",
+            "core.dispatch.Dispatcher",
+            "queue.workers.canRetryParkedEvents()",
+            "false",
+            Detector.simulate(STALL)),
+        new Mutant(
+            "RETRY_STAYS_ON_ITS_WORKER",
+            "core.dispatch.WorkerPool",
+            "host.failedWorkerWeight.isPresent()",
+            "false",
+            Detector.simulate(STALL)),
+        new Mutant(
+            "DECLINED_DELIVERY_STAYS_ON_ITS_WORKER",
+            "core.dispatch.WorkerSlot",
+            "avoidedUntilNs = endNs;",
+            "",
+            Detector.simulate(STALL)),
+        new Mutant(
+            "NEW_EVENT_IS_BACKGROUND_WORK",
+            "core.dispatch.HostTable",
+            "host.background = isBackground(checkpoint);",
+            "host.background = true;",
+            Detector.simulate("new event is background work")),
+        new Mutant(
+            "SERIAL_EVENT_IS_BLAMED",
+            "core.dispatch.PendingDelivery",
+            "started && level == SuspectRange.Level.EXCLUSIVE",
+            "started",
+            Detector.runTest(
+                "core.WorkerLossTest#narrowsDownTheSuspectsAndBlamesOnlyOneThatRanAlone")),
+        new Mutant(
+            "EVENT_THAT_ENDS_ITS_WORKER_IS_RETRIED",
+            "core.processor.Failures",
+            "&& !failure.getEndangersWorker()",
+            "",
+            Detector.runTest(
+                "core.WorkerLossTest#parksOnlyTheStreamThatEndsItsWorkerAndDoesNotRetryIt")));
+  }
+}
