@@ -71,7 +71,8 @@ spec:
           ports: [{name: https, containerPort: 7400}, {name: peer, containerPort: 7420}]
           startupProbe: {httpGet: {path: /health/live, port: https, scheme: HTTPS}, periodSeconds: 2, timeoutSeconds: 5, failureThreshold: 300}
           livenessProbe: {httpGet: {path: /health/live, port: https, scheme: HTTPS}, timeoutSeconds: 5, failureThreshold: 6}
-          readinessProbe: {httpGet: {path: /health/ready, port: https, scheme: HTTPS}, periodSeconds: 2, timeoutSeconds: 5}
+          # With /health/ready, one partition without a quorum would make every pod unready.
+          readinessProbe: {httpGet: {path: /health/serving, port: https, scheme: HTTPS}, periodSeconds: 2, timeoutSeconds: 5}
           # A CPU limit would pause the node, which costs elections.
           resources: {requests: {cpu: "2", memory: 4Gi}, limits: {memory: 4Gi}}
           securityContext: {allowPrivilegeEscalation: false, readOnlyRootFilesystem: true, capabilities: {drop: [ALL]}}

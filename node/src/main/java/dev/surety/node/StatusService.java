@@ -10,6 +10,9 @@ public interface StatusService {
   /** Returns why this node cannot serve every stream, in words for an operator, or null. */
   @Nullable String getNotReadyReason();
 
+  /** Returns why this node should get no requests, or null even if some partitions are down. */
+  @Nullable String getNotServingReason();
+
   NodeStatus getLocalStatus();
 
   /** Asks every member, for at most a second. Has one entry for each, in the metadata's order. */

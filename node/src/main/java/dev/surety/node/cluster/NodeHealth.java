@@ -19,9 +19,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Builds this node's status and decides whether it is ready. */
@@ -43,6 +46,8 @@ public final class NodeHealth implements StatusService {
   private volatile @Nullable SurvivorDisk survivorDisk;
   private volatile @Nullable ArchiveProgress archiveProgress;
   private volatile boolean isRecoveryUnfinished;
+  private volatile Set<Integer> partitionsWithoutQuorum = Set.of();
+  private volatile boolean hasServed;
   private volatile boolean joined;
   private volatile boolean stopping;
   private long sequenceNumber;
@@ -110,6 +115,10 @@ public final class NodeHealth implements StatusService {
     isRecoveryUnfinished = isUnfinished;
   }
 
+  public void setPartitionsWithoutQuorum(Set<Integer> partitions) {
+    partitionsWithoutQuorum = partitions;
+  }
+
   public void markJoined() {
     joined = true;
   }
@@ -125,6 +134,54 @@ public final class NodeHealth implements StatusService {
   @Override
   public @Nullable String getNotReadyReason() {
     return findNotReadyReason(replicas.listStatuses());
+  }
+
+  @Override
+  public @Nullable String getNotServingReason() {
+    ClusterMetadata metadata = copy.get();
+    if (stopping
+        || !joined
+        || UpgradeStatus.isBelowServedVersion(metadata)
+        || !clock.isConfirmed()) {
+      return Objects.requireNonNullElse(getNotReadyReason(), "The node is starting");
+    }
+    String reason = hasServed ? null : findStartingReplica(metadata);
+    if (reason != null) {
+      return reason;
+    }
+    if (IntStream.range(0, metadata.getPartitionsCount()).noneMatch(this::hasServingLeader)) {
+      return "No partition has a leader that this node can reach";
+    }
+    hasServed = true;
+    return null;
+  }
+
+  /**
+   * A rolling update waits for this, so that it stops no node while this one's replicas may not
+   * vote. A replica whose partition has no quorum may wait for as long as that outage lasts.
+   */
+  private @Nullable String findStartingReplica(ClusterMetadata metadata) {
+    Set<Integer> votingGroups =
+        replicas.listStatuses().stream()
+            .filter(replica -> replica.getQuarantineReason().isEmpty())
+            .map(ReplicaStatus::getPartition)
+            .collect(Collectors.toSet());
+    for (int group : Groups.listGroups(metadata)) {
+      if (Groups.getPlacement(metadata, group)
+              .getReplicaIdsList()
+              .contains(constantFields.getNodeId())
+          && !votingGroups.contains(group)
+          && (group == Groups.METADATA
+              ? view.getLeader(group) != null
+              : !partitionsWithoutQuorum.contains(group))) {
+        return "The replica of " + Groups.getName(group) + " may not vote yet";
+      }
+    }
+    return null;
+  }
+
+  private boolean hasServingLeader(int partition) {
+    return view.getLeader(partition) != null && view.getConfigurationVersion(partition) > 0;
   }
 
   @Override
@@ -217,7 +274,7 @@ public final class NodeHealth implements StatusService {
       return "No other node has confirmed the time yet";
     }
     for (int partition = 0; partition < metadata.getPartitionsCount(); partition++) {
-      if (view.getLeader(partition) == null || view.getConfigurationVersion(partition) == 0) {
+      if (!hasServingLeader(partition)) {
         return "Partition " + partition + " has no leader that this node can reach";
       }
     }

@@ -48,6 +48,7 @@ public final class PartitionRouter implements RequestRouter {
   private final ResourceBudget budget;
   private final Queue<RoutedRequest> retries = new ConcurrentLinkedQueue<>();
   private volatile Map<Integer, String> appendRefusals = Map.of();
+  private volatile Map<Integer, String> quorumOutages = Map.of();
   private volatile @Nullable String outageReason;
 
   /** The owner calls {@link #retryRequests} every few milliseconds. */
@@ -106,6 +107,16 @@ public final class PartitionRouter implements RequestRouter {
   /** Sets the partitions that take no appends, each with the reason. */
   public void setAppendRefusals(Map<Integer, String> refusals) {
     appendRefusals = refusals;
+  }
+
+  /** Sets the partitions without a quorum, each with the reason. No request waits for them. */
+  public void setQuorumOutages(Map<Integer, String> outages) {
+    quorumOutages = outages;
+  }
+
+  @Override
+  public boolean lacksQuorum(int partition) {
+    return quorumOutages.containsKey(partition);
   }
 
   /** Sets why no partition serves, or null. It answers a request whose retries have timed out. */
@@ -240,7 +251,7 @@ public final class PartitionRouter implements RequestRouter {
                     + response.getError().getMessage()));
       } else if (!retriable) {
         finishRequest(response);
-      } else if (clock.getMonotonicNs() < deadlineNs) {
+      } else if (clock.getMonotonicNs() < deadlineNs && awaitsLeader()) {
         retries.add(this);
       } else if (code == ErrorCode.ERROR_CODE_UNAVAILABLE) {
         finishRequest(response);
@@ -248,12 +259,20 @@ public final class PartitionRouter implements RequestRouter {
         finishRequest(
             Responses.createError(
                 ErrorCode.ERROR_CODE_UNAVAILABLE,
-                Objects.requireNonNullElse(
-                    outageReason,
-                    partition == BY_STREAM
-                        ? "This node has not joined a cluster yet"
-                        : "Partition " + partition + " has no leader that this node can reach")));
+                Objects.requireNonNullElseGet(outageReason, this::describeMissingLeader)));
       }
+    }
+
+    /** No client waits for evidence, and its sender would only repeat it. */
+    private boolean awaitsLeader() {
+      return !lacksQuorum(partition) || request.hasLateEvidence();
+    }
+
+    private String describeMissingLeader() {
+      return partition == BY_STREAM
+          ? "This node has not joined a cluster yet"
+          : quorumOutages.getOrDefault(
+              partition, "Partition " + partition + " has no leader that this node can reach");
     }
 
     void finishRequest(PartitionResponse response) {

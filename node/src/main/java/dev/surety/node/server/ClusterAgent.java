@@ -30,6 +30,7 @@ import dev.surety.node.cluster.MetadataReplica;
 import dev.surety.node.cluster.NodeHealth;
 import dev.surety.node.cluster.ProcessorRegistrar;
 import dev.surety.node.cluster.ProviderUpdater;
+import dev.surety.node.cluster.QuorumWatch;
 import dev.surety.node.cluster.RebuildCheck;
 import dev.surety.node.cluster.RegistrationUpdater;
 import dev.surety.node.cluster.ReplicaSet;
@@ -62,6 +63,7 @@ import dev.surety.raft.node.RaftNode;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -290,10 +292,14 @@ public final class ClusterAgent implements AutoCloseable {
         gossipThread,
         GOSSIP_INTERVAL,
         () -> gossiper.sendStatus(health.getLocalStatus(), probes::takeSamples));
+    var quorums = new QuorumWatch(view);
     repeatTask(
         gossipThread,
         SUPERVISE_INTERVAL,
         () -> {
+          Map<Integer, String> outages = quorums.findOutages(copy.get(), clock.getMonotonicNs());
+          router.setQuorumOutages(outages);
+          health.setPartitionsWithoutQuorum(outages.keySet());
           router.setAppendRefusals(FullDiskPolicy.findAppendRefusals(copy.get(), view));
           router.setOutageReason(UpgradeStatus.findOutageReason(copy.get(), view));
         });

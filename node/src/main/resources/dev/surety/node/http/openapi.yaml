@@ -17,7 +17,7 @@ components:
       headers:
         Retry-After: {description: Seconds; sent with 429 and 503, schema: {type: integer}}
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
-    Health: {description: Healthy, content: {application/json: {schema: {type: object, required: [status], properties: {status: {enum: [live, ready]}}}}}}
+    Health: {description: Healthy, content: {application/json: {schema: {type: object, required: [status], properties: {status: {enum: [live, serving, ready]}}}}}}
     Processor:
       description: The processor, once every partition has committed the change
       content: {application/json: {schema: {type: object, required: [id, state], properties: {id: {type: string}, state: {enum: [active, paused, removed]}}}}}
@@ -1162,6 +1162,8 @@ paths:
       responses: &healthResponses {"200": {$ref: "#/components/responses/Health"}, default: *problem}
   /health/ready:
     get: {operationId: checkReadiness, summary: The node can serve every stream, security: [], responses: *healthResponses}
+  /health/serving:
+    get: {operationId: checkServing, summary: "The node can serve requests, even if some partitions have no leader", security: [], responses: *healthResponses}
   /metrics:
     get:
       operationId: getMetrics

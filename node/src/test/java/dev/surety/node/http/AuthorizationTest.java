@@ -110,6 +110,7 @@ class AuthorizationTest extends NodeTestBase {
         .containsExactlyInAnyOrder(
             "/health/live",
             "/health/ready",
+            "/health/serving",
             "/openapi.json",
             "/v1/appends",
             "/v1/cluster/leaders",

@@ -94,6 +94,27 @@ class PartitionRouterTest {
   }
 
   @Test
+  void waitsForAnElectionButNotForAPartitionWithoutAQuorum() {
+    leaderId = null;
+    CompletableFuture<PartitionResponse> waiting = local.router.routeRequest(createAppend(0, 0));
+    advanceTime(Duration.ofSeconds(3));
+    assertThat(waiting).isNotDone();
+
+    local.router.setQuorumOutages(Map.of(0, "no quorum"));
+    CompletableFuture<PartitionResponse> later = local.router.routeRequest(createAppend(1, 0));
+    PartitionResponse refusal =
+        Responses.createError(ErrorCode.ERROR_CODE_UNAVAILABLE, "no quorum");
+    assertThat(later).isCompletedWithValue(refusal);
+    advanceTime(Duration.ZERO);
+    assertThat(waiting).isCompletedWithValue(refusal);
+
+    leaderId = "first";
+    CompletableFuture<PartitionResponse> served = local.router.routeRequest(createAppend(2, 0));
+    first.answerAll();
+    assertThat(served.getNow(null).getAppend().getOffsetsList()).containsExactly(2L);
+  }
+
+  @Test
   void repeatsAnAppendThatAPausedLeaderHolds() {
     CompletableFuture<PartitionResponse> result = local.router.routeRequest(createAppend(7, 0));
     leaderId = "second";

@@ -33,6 +33,7 @@ public final class ClusterRoutes {
     return List.of(
         Route.get("/health/live", Access.PUBLIC, exchange -> sendHealth(exchange, "live")),
         Route.get("/health/ready", Access.PUBLIC, this::checkReadiness),
+        Route.get("/health/serving", Access.PUBLIC, this::checkServing),
         Route.get("/v1/worker", Access.WORKER, this::connectWorker),
         Route.get("/v1/cluster", Access.READ, this::getCluster),
         Route.get("/v1/cluster/leaders", Access.ANY_TOKEN, this::getLeaders),
@@ -54,6 +55,14 @@ public final class ClusterRoutes {
       throw new ApiException(503, reason);
     }
     sendHealth(exchange, "ready");
+  }
+
+  private void checkServing(Exchange exchange) {
+    String reason = backend.status().getNotServingReason();
+    if (reason != null) {
+      throw new ApiException(503, reason);
+    }
+    sendHealth(exchange, "serving");
   }
 
   private static void sendHealth(Exchange exchange, String status) {

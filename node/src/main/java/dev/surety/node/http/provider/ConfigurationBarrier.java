@@ -19,7 +19,10 @@ final class ConfigurationBarrier {
 
   private ConfigurationBarrier() {}
 
-  /** Completes with {@code committed}, or fails with status 503 after the timeout. */
+  /**
+   * Completes with {@code committed}, or fails with status 503 after the timeout or once only
+   * partitions without a quorum remain.
+   */
   static CompletableFuture<ClusterMetadata> awaitPartitions(
       ApiContext api, ClusterMetadata committed) {
     long version = committed.getConfiguration().getVersion();
@@ -35,7 +38,8 @@ final class ConfigurationBarrier {
               if (lagging.isEmpty()) {
                 return CompletableFuture.allOf();
               }
-              if (System.nanoTime() - deadlineNs > 0) {
+              if (System.nanoTime() - deadlineNs > 0
+                  || lagging.stream().allMatch(api.backend().router()::lacksQuorum)) {
                 throw new ApiException(
                     503,
                     "The change is stored, but partitions %s have not applied it yet"
