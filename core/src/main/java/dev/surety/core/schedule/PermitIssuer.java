@@ -50,8 +50,10 @@ final class PermitIssuer {
 
   void updateLimits(
       @Nullable ProviderDefinition previous, ProviderDefinition definition, long nowNs) {
+    Set<String> accounts = ScopeLimit.findAffectedAccounts(previous, definition);
     for (Budget budget : budgets.values()) {
-      if (budget.id.getProvider().equals(definition.getName())) {
+      if (budget.id.getProvider().equals(definition.getName())
+          && (accounts == null || accounts.contains(budget.id.getAccount()))) {
         if (ScopeLimit.endsRetryAfter(previous, definition, budget.id)) {
           budget.endRetryAfter(definition.getVersion(), nowNs);
         }

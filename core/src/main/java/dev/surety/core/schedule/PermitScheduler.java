@@ -7,6 +7,7 @@ import dev.surety.protocol.PermitScope;
 import dev.surety.protocol.ProviderDefinition;
 import dev.surety.protocol.WaitReason;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -61,15 +62,15 @@ final class PermitScheduler {
   void setDefinition(ProviderDefinition definition) {
     long nowNs = getNowNs();
     Scope provider = getOrCreateProvider(definition.getName(), nowNs);
-    provider.visitTree(
-        scope -> {
-          if (scope.needsTokens()) {
-            reports.addScope(scope, true); // Its limit may be about to disappear.
-          }
-        });
-    provider.setDefinition(definition);
-    provider.visitTree(reports::recordChange);
-    provider.visitTree(scope -> dispatchWaiters(scope, nowNs));
+    List<Scope> scopes = provider.listAffectedScopes(definition);
+    for (Scope scope : scopes) {
+      if (scope.needsTokens()) {
+        reports.addScope(scope, true); // Its limit may be about to disappear.
+      }
+    }
+    provider.setDefinition(definition, scopes);
+    scopes.forEach(reports::recordChange);
+    scopes.forEach(scope -> dispatchWaiters(scope, nowNs));
   }
 
   /** Tokens are usable until {@code endNs}. */

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -103,12 +104,26 @@ final class Scope extends TimerQueue.Element {
     visitor.accept(this);
   }
 
-  /** For a provider: applies {@code newDefinition} to each of its scopes. */
-  void setDefinition(ProviderDefinition newDefinition) {
+  /** For a provider: returns the scopes that {@code next} may affect, innermost first. */
+  List<Scope> listAffectedScopes(ProviderDefinition next) {
+    List<Scope> scopes = new ArrayList<>();
+    Set<String> accounts = ScopeLimit.findAffectedAccounts(definition, next);
+    for (String account : accounts == null ? children.keySet() : accounts) {
+      Scope child = children.get(account);
+      if (child != null) {
+        child.visitTree(scopes::add);
+      }
+    }
+    scopes.add(this);
+    return scopes;
+  }
+
+  /** For a provider: applies {@code newDefinition} to its {@code affectedScopes}. */
+  void setDefinition(ProviderDefinition newDefinition, List<Scope> affectedScopes) {
     ProviderDefinition previous = definition;
     definition = newDefinition;
     targetsLimited = ScopeLimit.of(newDefinition.getTargetLimit(), false).isLimited();
-    visitTree(
+    affectedScopes.forEach(
         scope -> {
           if (scope.health.getRetryNs() != Timing.DISTANT_PAST
               && ScopeLimit.endsRetryAfter(previous, newDefinition, scope.id)) {

@@ -3,10 +3,13 @@ package dev.surety.core.schedule;
 import dev.surety.core.effect.ProviderSettings;
 import dev.surety.core.effect.ReplyDeclarations;
 import dev.surety.core.metadata.LimitRules;
+import dev.surety.protocol.Accounts;
 import dev.surety.protocol.CallLimit;
 import dev.surety.protocol.PermitScope;
 import dev.surety.protocol.ProviderDefinition;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +42,31 @@ record ScopeLimit(double ratePerSecond, int concurrency, boolean paused) {
             : Double.POSITIVE_INFINITY,
         limit.getConcurrency() > 0 ? limit.getConcurrency() : Integer.MAX_VALUE,
         paused);
+  }
+
+  /** Returns the only accounts whose scopes {@code next} affects, or null if it may affect any. */
+  static @Nullable Set<String> findAffectedAccounts(
+      @Nullable ProviderDefinition previous, ProviderDefinition next) {
+    if (previous == null || !removeAccounts(previous).equals(removeAccounts(next))) {
+      return null;
+    }
+    Set<String> accounts = new TreeSet<>(previous.getPausedAccountsList());
+    for (String paused : next.getPausedAccountsList()) {
+      if (!accounts.remove(paused)) {
+        accounts.add(paused);
+      }
+    }
+    accounts.addAll(Accounts.listChangedNames(previous, next));
+    return accounts;
+  }
+
+  private static ProviderDefinition removeAccounts(ProviderDefinition definition) {
+    return definition.toBuilder()
+        .clearVersion()
+        .clearAccounts()
+        .clearAccountTable()
+        .clearPausedAccounts()
+        .build();
   }
 
   /** An operator's resume, or new settings or limits, may have removed the cause. */

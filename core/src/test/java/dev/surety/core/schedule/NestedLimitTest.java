@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.surety.core.schedule.SimulatedLanes.Lane;
 import dev.surety.protocol.AccountDefinition;
+import dev.surety.protocol.Accounts;
 import dev.surety.protocol.PermitScope;
+import dev.surety.protocol.ProviderDefinition;
 import dev.surety.protocol.WaitReason;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -58,6 +60,32 @@ class NestedLimitTest extends SchedulingFixture {
     assertThat(smallCalls.countCalls()).isGreaterThan(195);
     assertThat(smallCalls.getPeakCount(1)).isLessThanOrEqualTo(20);
     assertThat(newcomer.getLatencySeconds()).isLessThan(0.6);
+  }
+
+  @Test
+  void changeOfOneAccountAffectsOnlyItsScopes() {
+    ProviderDefinition.Builder provider =
+        createProvider(200).setAccountLimit(createRateLimit(20, 1000)).addPausedAccounts("idle");
+    ProviderDefinition before = provider.build();
+    startCluster(3, provider);
+    lanes.addBacklog(5000, 3).forEach(lane -> lane.account = "changed");
+    lanes.addBacklog(5000, 3).forEach(lane -> lane.account = "other");
+    time.runFor(2);
+    var account = AccountDefinition.newBuilder().setLimit(createRateLimit(100, 1000)).build();
+    ProviderDefinition after =
+        Accounts.convertToTable(provider.putAccounts("changed", account).build());
+    cluster.setProvider(after);
+    time.runFor(2);
+    CallLog calls = runFor(10);
+
+    assertThat(calls.filterCalls(call -> call.request().account().equals("changed")).countCalls())
+        .isBetween(950, 1000);
+    assertThat(calls.filterCalls(call -> call.request().account().equals("other")).countCalls())
+        .isBetween(190, 200);
+    assertThat(ScopeLimit.findAffectedAccounts(before, after)).containsExactly("changed");
+    assertThat(ScopeLimit.findAffectedAccounts(after, provider.addPausedAccounts("new").build()))
+        .containsExactly("new");
+    assertThat(ScopeLimit.findAffectedAccounts(after, provider.setPaused(true).build())).isNull();
   }
 
   @Test

@@ -102,6 +102,11 @@ record Scenario(String name, Control control, Body body, List<Figure> figures) {
             new Figure("timeout_count", 0, 0),
             new Figure("moved_leader_count", 0, 0)),
         create(
+            AccountChangeScenario.NAME,
+            Control.FULL,
+            AccountChangeScenario::run,
+            new Figure("append_max_ms", 100, 20)),
+        create(
             "hot-stream",
             Control.FULL,
             HotStreamScenario::run,
