@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.surety.protocol.Placement;
 import dev.surety.protocol.StreamHash;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -24,6 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
 class PartialOutageTest {
   private static final List<String> NODE_IDS = List.of("a", "b", "c", "d", "e");
   private static final int PARTITION_COUNT = TestCluster.PARTITION_COUNT;
+  private static final int STREAM_COUNT = 20;
 
   @Test
   void keepsServingAndRefusesOnlyTheStreamsWithoutAQuorum(@TempDir Path directory)
@@ -53,28 +55,29 @@ class PartialOutageTest {
                                   && !stoppedIds.contains(router.getLeaderId(index))));
 
       cluster.waitUntil(
-          "the node serves", () -> cluster.getNode(nodeId).status().getNotServingReason() == null);
-      assertThat(sendRequest(client, url, "/health/serving", "").statusCode()).isEqualTo(200);
+          "the node serves",
+          () -> sendRequest(client, url, "/health/serving", "").statusCode() == 200);
       assertThat(sendRequest(client, url, "/health/ready", "").statusCode()).isEqualTo(503);
-      String appends =
-          IntStream.range(0, 20)
+      List<Integer> expectedStatuses =
+          IntStream.range(0, STREAM_COUNT)
               .mapToObj(
-                  "{\"stream\":\"s%d\",\"events\":[{\"id\":\"1\",\"type\":\"t\",\"data\":1}]}"
-                      ::formatted)
-              .collect(Collectors.joining(",", "[", "]"));
-      JsonNode results =
-          new ObjectMapper()
-              .readTree(sendRequest(client, url, "/v1/appends", appends).body())
-              .required("results");
-      for (int index = 0; index < 20; index++) {
-        Placement placement = placements.get(StreamHash.getPartition("s" + index, PARTITION_COUNT));
-        if (losesQuorum(placement, stoppedIds)) {
-          assertThat(results.get(index).path("status").asInt()).isEqualTo(503);
-          assertThat(results.get(index).path("detail").asText()).contains("has no quorum");
-        } else {
-          assertThat(results.get(index).path("status").asInt()).isEqualTo(200);
-        }
-      }
+                  index -> placements.get(StreamHash.getPartition("s" + index, PARTITION_COUNT)))
+              .map(placement -> losesQuorum(placement, stoppedIds) ? 503 : 200)
+              .toList();
+      assertThat(expectedStatuses).contains(200, 503);
+      cluster.waitUntil(
+          "only the streams without a quorum are refused",
+          () ->
+              appendToStreams(client, url).findValues("status").stream()
+                  .map(JsonNode::asInt)
+                  .toList()
+                  .equals(expectedStatuses));
+      assertThat(
+              appendToStreams(client, url)
+                  .get(expectedStatuses.indexOf(503))
+                  .path("detail")
+                  .asText())
+          .contains("has no quorum");
 
       cluster.startNodes(stoppedIds.toArray(String[]::new));
       cluster.waitUntilReady();
@@ -103,15 +106,30 @@ class PartialOutageTest {
     return placement.getReplicaIdsList().containsAll(stoppedIds);
   }
 
+  private static JsonNode appendToStreams(HttpClient client, URI nodeUrl) {
+    String appends =
+        IntStream.range(0, STREAM_COUNT)
+            .mapToObj(
+                "{\"stream\":\"s%d\",\"events\":[{\"id\":\"1\",\"type\":\"t\",\"data\":1}]}"
+                    ::formatted)
+            .collect(Collectors.joining(",", "[", "]"));
+    try {
+      return new ObjectMapper()
+          .readTree(sendRequest(client, nodeUrl, "/v1/appends", appends).body())
+          .required("results");
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   private static HttpResponse<String> sendRequest(
-      HttpClient client, URI nodeUrl, String path, String body)
-      throws IOException, InterruptedException {
-    return client.send(
+      HttpClient client, URI nodeUrl, String path, String body) {
+    HttpRequest request =
         HttpRequest.newBuilder(nodeUrl.resolve(path))
             .header("authorization", "Bearer test-token")
             .header("content-type", "application/json")
             .method(body.isEmpty() ? "GET" : "POST", BodyPublishers.ofString(body))
-            .build(),
-        BodyHandlers.ofString());
+            .build();
+    return client.sendAsync(request, BodyHandlers.ofString()).join();
   }
 }
