@@ -84,6 +84,15 @@ class HarnessIT {
     assertThat(report.required("used_core_count").asDouble()).isPositive();
   }
 
+  @Test
+  void overloadChecksSingleAndBatchedAppends() throws IOException {
+    JsonNode report = runCommand("bench", "overload", "--streams=200", "--rate=100", "--seconds=3");
+
+    assertThat(report.required("violations").asLong()).isZero();
+    assertThat(report.at("/single/effect_max_ms").asDouble()).isPositive();
+    assertThat(report.at("/batched/effect_max_ms").asDouble()).isPositive();
+  }
+
   private JsonNode runCommand(String subcommand, String... arguments) throws IOException {
     Path reportFile = directory.resolve("report.json");
     var spec = new ProcessSpec(subcommand).addArguments(List.of(arguments));

@@ -21,7 +21,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads pages of a stream, and holds the reads of live tails until there is a record. */
 final class RecordReader {
+  /** Beyond this, a stream gets only one. The nodes' limits of live tails bound those. */
   private static final int MAX_WAITER_COUNT = 65_536;
+
   private static final int MAX_WAIT_MS = 60_000;
 
   private record Range(long fromOffset, int limit, int maxBytes) {}
@@ -56,7 +58,7 @@ final class RecordReader {
     var range = new Range(fromOffset, limit, request.getMaxBytes());
     if (fromOffset < endOffset || request.getWaitMs() <= 0) {
       onResponse.accept(readPage(keys, range));
-    } else if (waiterCount >= MAX_WAITER_COUNT) {
+    } else if (waiterCount >= MAX_WAITER_COUNT && waiters.containsKey(keys.getStream())) {
       onResponse.accept(
           Responses.createError(
               ErrorCode.ERROR_CODE_OVERLOADED,

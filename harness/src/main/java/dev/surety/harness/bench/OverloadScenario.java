@@ -78,7 +78,8 @@ final class OverloadScenario {
     double offeredRate = OVERLOAD_FACTOR * sustainableRate;
     boolean isSingle = mode == Producers.Mode.SINGLE;
     // With a Retry-After of a second, this many pending events keep up the offered rate.
-    int maxPendingCount = isSingle ? SINGLE_PRODUCER_COUNT : (int) Math.max(offeredRate, 64);
+    int maxPendingCount =
+        isSingle ? SINGLE_PRODUCER_COUNT : (int) Math.max(offeredRate, Producers.MAX_BATCH_SIZE);
     Duration schedule =
         Duration.ofMillis((long) (duration.toMillis() * MAX_ACCEPTED_FACTOR / OVERLOAD_FACTOR))
             .plusMillis((long) (1000 * maxPendingCount / offeredRate));
@@ -87,7 +88,7 @@ final class OverloadScenario {
         new Producers(
             testbed.getClient(),
             mode,
-            isSingle ? SINGLE_PRODUCER_COUNT : BATCH_PRODUCER_COUNT,
+            Math.min(isSingle ? SINGLE_PRODUCER_COUNT : BATCH_PRODUCER_COUNT, streams.getCount()),
             maxPendingCount,
             (int) (offeredRate * schedule.toMillis() / 1000) + 1)) {
       leaders.recordLeaders(testbed.listLeaderIds(), 0);

@@ -32,9 +32,11 @@ public final class Producers implements EventSender, AutoCloseable {
   public enum Mode {
     /** Each in a request of its own, to its partition's leader. */
     SINGLE,
-    /** Up to 64 streams in a request to {@code /v1/appends}, to any node. */
+    /** Up to {@link #MAX_BATCH_SIZE} streams in a request to {@code /v1/appends}, to any node. */
     BATCHED
   }
+
+  public static final int MAX_BATCH_SIZE = 64;
 
   private static final ObjectMapper JSON = new ObjectMapper();
   private static final int MAX_CONNECTING_COUNT = 512;
@@ -61,7 +63,9 @@ public final class Producers implements EventSender, AutoCloseable {
     for (URI nodeUrl : client.getNodeUrls()) {
       var queue = new LinkedBlockingQueue<Request>();
       queuesByNode.add(queue);
-      for (int count = producerCount / client.getNodeUrls().size(); count > 0; count--) {
+      for (int count = Math.ceilDiv(producerCount, client.getNodeUrls().size());
+          count > 0;
+          count--) {
         threads.execute(() -> runProducer(nodeUrl, queue));
       }
     }
@@ -69,6 +73,12 @@ public final class Producers implements EventSender, AutoCloseable {
 
   @Override
   public void sendEvents(LoadRun run, int firstIndex, int count) {
+    for (int offset = 0; offset < count; offset += MAX_BATCH_SIZE) {
+      enqueueEvents(run, firstIndex + offset, Math.min(MAX_BATCH_SIZE, count - offset));
+    }
+  }
+
+  private void enqueueEvents(LoadRun run, int firstIndex, int count) {
     pendingPermits.acquireUninterruptibly(count);
     Set<String> batchStreams = new HashSet<>();
     List<Integer> batch = new ArrayList<>();

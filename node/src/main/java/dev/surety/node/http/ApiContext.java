@@ -1,5 +1,6 @@
 package dev.surety.node.http;
 
+import dev.surety.connectors.FairExecutor;
 import dev.surety.node.auth.Authenticator;
 import dev.surety.protocol.ClusterMetadata;
 import dev.surety.protocol.MetadataCommand;
@@ -19,11 +20,13 @@ public record ApiContext(
     ApiBackend backend,
     ApiOptions.Capacity capacity,
     Authenticator authenticator,
-    ResourceBudget requestBudget,
+    ClientBudget requestBudget,
     TenantShares requestShares,
-    ResourceBudget responseBudget,
-    ResourceBudget unsentBudget,
+    ClientBudget responseBudget,
+    ClientBudget unsentBudget,
     TenantShares unsentShares,
+    ClientBudget tailBudget,
+    FairExecutor largeBodies,
     PageReader pages) {
   private static final Logger AUDIT = LoggerFactory.getLogger("dev.surety.audit");
 
@@ -32,11 +35,13 @@ public record ApiContext(
         backend,
         capacity,
         new Authenticator(() -> backend.clock().getTimeRange().latestMs()),
-        capacity.requests(),
+        new ClientBudget("request", capacity.requests()),
         new TenantShares("request bytes in flight", capacity.requests().getMaxLimit()),
-        capacity.pages(),
-        capacity.unsentOutput(),
+        new ClientBudget("response", capacity.pages()),
+        new ClientBudget("response", capacity.unsentOutput()),
         new TenantShares("unsent response bytes", capacity.pages().getMaxLimit()),
+        new ClientBudget("tail", new ResourceBudget(capacity.tailCount())),
+        new FairExecutor("large-body", /* coresPerThread= */ 3),
         new PageReader(backend.router()));
   }
 

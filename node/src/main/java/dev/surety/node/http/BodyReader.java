@@ -76,7 +76,7 @@ final class BodyReader implements HttpConnection.BodyListener {
     if (capacity > maxBytes) {
       throw Refusals.createTooLarge("body", maxBytes, "bytes");
     }
-    exchange.reserveBytes(capacity - body.length);
+    exchange.reserveBytes(capacity - body.length, capacity);
     body = Arrays.copyOf(body, (int) capacity);
   }
 
@@ -87,6 +87,7 @@ final class BodyReader implements HttpConnection.BodyListener {
           exchange
               .getEventLoop()
               .schedule(this::handleTimeout, timeout.toMillis(), TimeUnit.MILLISECONDS);
+      exchange.getHolding().allowEviction(() -> failBody(exchange.createBudgetRefusal()));
     }
   }
 
@@ -97,7 +98,12 @@ final class BodyReader implements HttpConnection.BodyListener {
 
   @Override
   public void onEnd() {
-    if (!stopped) {
+    if (stopped) {
+      return;
+    }
+    if (!exchange.getHolding().forbidEviction()) {
+      failBody(exchange.createBudgetRefusal());
+    } else {
       byte[] content = length == body.length ? body : Arrays.copyOf(body, length);
       stopReading();
       exchange.runGuarded(

@@ -18,11 +18,13 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.vertx.core.buffer.Buffer;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -38,13 +40,16 @@ public final class Exchange {
   /** What a request costs apart from its body. It bounds the number of requests in flight. */
   private static final int OVERHEAD_BYTES = 2048;
 
-  /** Each connection's own allowance covers this much unsent output. */
-  private static final int UNBUDGETED_OUTPUT_BYTES = 8 << 10;
+  /** A body over this size leaves a part of the request budget to smaller ones. */
+  private static final int MAX_SMALL_BODY_BYTES = 16 << 10;
+
+  private static final int HEADROOM_DIVISOR = 8;
 
   private final ApiContext api;
   private final HttpConnection connection;
   private final HttpRequest request;
   private final RequestMetrics.Recorder recorder;
+  private final ClientBudget.Holding holding;
   private final long startNs = System.nanoTime();
   private Map<String, String> parameters = Map.of();
   private @Nullable Principal principal;
@@ -61,6 +66,7 @@ public final class Exchange {
     this.connection = connection;
     this.request = request;
     this.recorder = recorder;
+    holding = api.requestBudget().createHolding(this);
   }
 
   public HttpRequest getRequest() {
@@ -84,6 +90,22 @@ public final class Exchange {
   void setPrincipal(Principal principal) {
     this.principal = principal;
     connection.setPhase(Phase.REQUEST);
+  }
+
+  boolean hasPrincipal() {
+    return principal != null;
+  }
+
+  /** Returns who is charged for the request: its token's prefix, its stream, or its token. */
+  String getClientKey() {
+    if (principal == null) {
+      return "";
+    }
+    if (!principal.streamPrefix().isEmpty()) {
+      return "prefix " + principal.streamPrefix();
+    }
+    String stream = getStream();
+    return stream.isEmpty() ? "token " + principal.name() : "stream " + stream;
   }
 
   public Principal getPrincipal() {
@@ -181,21 +203,31 @@ public final class Exchange {
       // The head is held as bytes and as text.
       int headBytes =
           request.decoderResult() instanceof HttpMessageDecoderResult head ? head.totalSize() : 0;
-      reserveBytes(Math.max(OVERHEAD_BYTES, 2 * headBytes));
+      reserveBytes(Math.max(OVERHEAD_BYTES, 2 * headBytes), 0);
     }
   }
 
-  /** Holds {@code byteCount} of the node's request budget until the response is sent. */
-  void reserveBytes(long byteCount) {
+  /** Holds {@code byteCount} more for a body of {@code bodyBytes}, until the response is sent. */
+  void reserveBytes(long byteCount, long bodyBytes) {
     api.requestShares().reserveAmount(getPrincipal(), byteCount);
-    if (!api.requestBudget().tryReserve(byteCount)) {
+    long headroomBytes =
+        bodyBytes > MAX_SMALL_BODY_BYTES ? api.requestBudget().getLimit() / HEADROOM_DIVISOR : 0;
+    if (!holding.tryAdd(byteCount, headroomBytes)) {
       api.requestShares().releaseAmount(getPrincipal(), byteCount);
-      throw new ApiException(
-          429,
-          "requests in flight: the limit is %d bytes for one node"
-              .formatted(api.requestBudget().getLimit()));
+      throw createBudgetRefusal();
     }
     reservedBytes += byteCount;
+  }
+
+  ClientBudget.Holding getHolding() {
+    return holding;
+  }
+
+  ApiException createBudgetRefusal() {
+    return new ApiException(
+        429,
+        "requests in flight: the limit is %d bytes for one node"
+            .formatted(api.requestBudget().getLimit()));
   }
 
   public void readBody(int maxBytes, Consumer<byte[]> onBody) {
@@ -207,13 +239,40 @@ public final class Exchange {
     future.whenComplete(new Continuation<>(onValue));
   }
 
-  /** Runs {@code task} on another thread if it is large, since partitions share the event loop. */
+  /** Returns where to parse or render {@code byteCount}, since partitions share the event loop. */
+  public Executor selectExecutor(long byteCount) {
+    return byteCount < LARGE_BODY_BYTES
+        ? Runnable::run
+        : api.largeBodies().createExecutor(getClientKey(), byteCount);
+  }
+
+  /** Parses a body with {@code task}. While a large one waits for its turn, it can be evicted. */
   public <T> void computeValue(long byteCount, Supplier<T> task, Consumer<T> onValue) {
     if (byteCount < LARGE_BODY_BYTES) {
       onValue.accept(task.get());
-    } else {
-      whenComplete(CompletableFuture.supplyAsync(task, BACKGROUND), onValue);
+      return;
     }
+    var pendingTask = new AtomicReference<@Nullable Supplier<T>>(task);
+    holding.allowEviction(
+        () -> {
+          pendingTask.set(null); // Frees the body.
+          sendProblem(createBudgetRefusal());
+        });
+    CompletableFuture.supplyAsync(
+            () -> Optional.ofNullable(pendingTask.getAndSet(null)).map(Supplier::get),
+            selectExecutor(byteCount))
+        .whenCompleteAsync(
+            (value, failure) -> {
+              if (!holding.forbidEviction()) {
+                return; // The eviction answers the request.
+              }
+              if (failure != null) {
+                sendProblem(failure);
+              } else {
+                runGuarded(() -> onValue.accept(value.orElseThrow()));
+              }
+            },
+            getEventLoop());
   }
 
   void runGuarded(Runnable task) {
@@ -229,152 +288,89 @@ public final class Exchange {
   }
 
   public void sendJson(Json.Content fields) {
-    sendBody(MediaTypes.JSON, Json.renderObject(fields), 0);
+    sendBody(MediaTypes.JSON, Json.renderObject(fields), null);
   }
 
   /** Sends the answer to a read, whose size is about {@code byteCount}. */
   public void sendPage(long byteCount, Json.Content fields) {
+    var output = new PendingOutput(api, this);
     if (byteCount < LARGE_BODY_BYTES) {
-      sendRenderedPage(Json.renderObject(fields), 0);
-      return;
-    }
-    reserveResponse(byteCount);
-    sendReservedPage(byteCount, fields);
-  }
-
-  /** Holds {@code byteCount} of the node's response budget, until the caller releases it. */
-  void reserveResponse(long byteCount) {
-    if (!api.responseBudget().tryReserve(byteCount)) {
-      throw createResponseRefusal();
+      sendRenderedPage(Json.renderObject(fields), output);
+    } else if (output.tryReservePage(byteCount)) {
+      renderPage(byteCount, fields, output);
+    } else {
+      throw PendingOutput.createRefusal(api);
     }
   }
 
-  /** Sends a page, and then releases {@code byteCount} of the node's response budget. */
-  void sendReservedPage(long byteCount, Json.Content fields) {
-    CompletableFuture.supplyAsync(() -> Json.renderObject(fields), BACKGROUND)
-        .whenCompleteAsync(
-            (body, failure) -> {
-              if (failure == null) {
-                sendRenderedPage(body, byteCount);
-              } else {
-                api.responseBudget().release(byteCount);
-                sendProblem(failure);
-              }
-            },
-            getEventLoop());
+  /** Sends a page that reports changes, and so is never refused. */
+  void sendChangesPage(long byteCount, Json.Content fields) {
+    var output = new PendingOutput(api, this);
+    output.forceReservePage(byteCount);
+    renderPage(byteCount, fields, output);
   }
 
   public void sendBody(String contentType, byte[] body) {
-    sendBody(contentType, Unpooled.wrappedBuffer(body), 0);
+    sendBody(contentType, Unpooled.wrappedBuffer(body), null);
   }
 
   public void sendBody(String contentType, Buffer body) {
     sendBody(contentType, body.getBytes());
   }
 
-  /** Escapes can make {@code body} six times as large as the {@code pageBytes} reserved for it. */
-  private void sendRenderedPage(ByteBuf body, long pageBytes) {
-    long excessBytes = body.readableBytes() - pageBytes;
-    boolean isRead = request.method().equals(HttpMethod.GET);
-    if (isRead && body.readableBytes() >= LARGE_BODY_BYTES) {
-      sendLargePage(body, pageBytes);
-    } else if (isRead
-        && excessBytes > UNBUDGETED_OUTPUT_BYTES
-        && !api.unsentBudget().hasCapacity(excessBytes)) {
-      refusePage(body, pageBytes, createResponseRefusal());
-    } else {
-      sendBody(MediaTypes.JSON, body, pageBytes);
-    }
+  private void renderPage(long byteCount, Json.Content fields, PendingOutput output) {
+    CompletableFuture.supplyAsync(() -> Json.renderObject(fields), selectExecutor(byteCount))
+        .whenCompleteAsync(
+            (body, failure) -> {
+              if (failure == null) {
+                sendRenderedPage(body, output);
+              } else {
+                output.close();
+                sendProblem(failure);
+              }
+            },
+            getEventLoop());
   }
 
   /**
-   * Reserves before the first byte, while a 429 is possible. No socket takes such a page at once,
-   * so a later refusal would close the connection of a healthy reader.
+   * A large page is reserved before its first byte, while a 429 is possible. No socket takes it at
+   * once, so a later refusal would close the connection of a healthy reader.
    */
-  private void sendLargePage(ByteBuf body, long pageBytes) {
-    Principal owner = getPrincipal();
-    long shareBytes = Math.min(body.readableBytes(), api.unsentShares().getMaxShare());
-    long excessBytes =
-        body.readableBytes() - pageBytes > UNBUDGETED_OUTPUT_BYTES
-            ? body.readableBytes() - pageBytes
-            : 0;
+  private void sendRenderedPage(ByteBuf body, PendingOutput output) {
+    boolean isRead = request.method().equals(HttpMethod.GET);
+    boolean isLargeRead = isRead && body.readableBytes() >= LARGE_BODY_BYTES;
     try {
-      api.unsentShares().reserveAmount(owner, shareBytes);
+      if (isLargeRead) {
+        output.reserveOutput(body.readableBytes());
+      } else if (isRead && !output.canReserveOutput(body.readableBytes())) {
+        throw PendingOutput.createRefusal(api);
+      }
     } catch (ApiException e) {
-      refusePage(body, pageBytes, e);
+      body.release();
+      output.close();
+      sendProblem(e);
       return;
     }
-    if (excessBytes > 0 && !api.unsentBudget().tryReserve(excessBytes)) {
-      api.unsentShares().releaseAmount(owner, shareBytes);
-      refusePage(body, pageBytes, createResponseRefusal());
-      return;
+    if (isLargeRead) {
+      output.closeAfter(writeResponse(MediaTypes.JSON, body));
+    } else {
+      sendBody(MediaTypes.JSON, body, output);
     }
-    ChannelFuture written = connection.sendResponse(200, MediaTypes.JSON, body);
-    finishRequest(200);
-    limitTransferTime(written)
-        .addListener(
-            _ -> {
-              api.unsentShares().releaseAmount(owner, shareBytes);
-              api.unsentBudget().release(excessBytes);
-              api.responseBudget().release(pageBytes);
-            });
   }
 
-  private void refusePage(ByteBuf body, long pageBytes, ApiException refusal) {
-    body.release();
-    api.responseBudget().release(pageBytes);
-    sendProblem(refusal);
+  private void sendBody(String contentType, ByteBuf body, @Nullable PendingOutput output) {
+    int byteCount = body.readableBytes();
+    ChannelFuture written = writeResponse(contentType, body);
+    if (output != null || byteCount > PendingOutput.UNBUDGETED_BYTES) {
+      (output != null ? output : new PendingOutput(api, this))
+          .reserveUntilWritten(written, byteCount);
+    }
   }
 
-  private ApiException createResponseRefusal() {
-    return new ApiException(
-        429,
-        "responses in flight: the limit is %d bytes for one node"
-            .formatted(api.responseBudget().getLimit()));
-  }
-
-  /** Releases {@code pageBytes} of the response budget after the transfer. */
-  private void sendBody(String contentType, ByteBuf body, long pageBytes) {
-    long excessBytes = body.readableBytes() - pageBytes;
+  private ChannelFuture writeResponse(String contentType, ByteBuf body) {
     ChannelFuture written = connection.sendResponse(200, contentType, body);
     finishRequest(200);
-    limitUnsentBytes(limitTransferTime(written), excessBytes);
-    limitTenantShare(written, pageBytes + excessBytes);
-    if (pageBytes > 0) {
-      written.addListener(_ -> api.responseBudget().release(pageBytes));
-    }
-  }
-
-  /**
-   * Counts {@code byteCount} until the socket has taken {@code write}. Past the budget, closes the
-   * connection, because a 429 would deny that the request took effect.
-   */
-  public void limitUnsentBytes(ChannelFuture write, long byteCount) {
-    if (write.isDone() || byteCount <= UNBUDGETED_OUTPUT_BYTES) {
-      return;
-    }
-    if (api.unsentBudget().tryReserve(byteCount)) {
-      write.addListener(_ -> api.unsentBudget().release(byteCount));
-    } else {
-      connection.abort();
-    }
-  }
-
-  /**
-   * Closes the connection if the unread output of the token's stream prefix would pass its share,
-   * so that both output budgets keep room for others. One response alone always fits.
-   */
-  public void limitTenantShare(ChannelFuture write, long byteCount) {
-    Principal owner = principal;
-    if (write.isDone() || byteCount <= UNBUDGETED_OUTPUT_BYTES || owner == null) {
-      return;
-    }
-    long amount = Math.min(byteCount, api.unsentShares().getMaxShare());
-    if (api.unsentShares().tryReserve(owner, amount)) {
-      write.addListener(_ -> api.unsentShares().releaseAmount(owner, amount));
-    } else {
-      connection.abort();
-    }
+    return limitTransferTime(written);
   }
 
   void sendProblem(Throwable failure) {
@@ -418,7 +414,7 @@ public final class Exchange {
   public void finishRequest(int status) {
     if (!finished) {
       finished = true;
-      api.requestBudget().release(reservedBytes);
+      holding.close();
       if (principal != null) {
         api.requestShares().releaseAmount(principal, reservedBytes);
         // A large response may still be in transfer.

@@ -114,8 +114,9 @@ public final class Listing<T extends Message> {
     }
     if (source.isMutating() && !mutated && ITEM_BYTES * limit >= Exchange.LARGE_BODY_BYTES) {
       // Overload must refuse the request before its first change, and not its response after that.
-      exchange.reserveResponse(Exchange.LARGE_BODY_BYTES);
-      api.responseBudget().release(Exchange.LARGE_BODY_BYTES);
+      if (!api.responseBudget().canReserve(exchange, Exchange.LARGE_BODY_BYTES)) {
+        throw PendingOutput.createRefusal(api);
+      }
     }
     PartitionRequest request =
         source.createRequest(position.key(), limit - items.size()).setStream(stream).build();
@@ -149,8 +150,7 @@ public final class Listing<T extends Message> {
           Json.writeText(json, "next_page_token", atEnd ? "" : position.encodeToken(listingKey));
         };
     if (mutated) {
-      api.responseBudget().forceReserve(pageBytes);
-      exchange.sendReservedPage(pageBytes, fields);
+      exchange.sendChangesPage(pageBytes, fields);
     } else {
       exchange.sendPage(pageBytes, fields);
     }

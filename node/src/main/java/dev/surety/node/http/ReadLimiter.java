@@ -80,11 +80,13 @@ public final class ReadLimiter {
     Read read;
     List<Read> admitted;
     synchronized (this) {
-      if (waitingCount == MAX_WAITING_COUNT) {
+      PartitionQueue queue = queues.computeIfAbsent(partition, ignored -> new PartitionQueue());
+      // Connections bound the number of streams that have one waiting read each.
+      if (waitingCount >= MAX_WAITING_COUNT
+          && queue.readsByStream.containsKey(request.getStream())) {
         return CompletableFuture.failedFuture(
             new ApiException(429, "queued reads: the limit is " + MAX_WAITING_COUNT));
       }
-      PartitionQueue queue = queues.computeIfAbsent(partition, ignored -> new PartitionQueue());
       read =
           queue
               .readsByStream

@@ -89,14 +89,17 @@ class ReadLimiterTest {
   }
 
   @Test
-  void refusesAReadPastTheQueueLimit() {
+  void refusesAReadPastTheQueueLimitUnlessItsStreamHasNone() {
     for (int offset = 0; offset <= ReadLimiter.MAX_WAITING_COUNT; offset++) {
       assertThat(submitRead(0, "a", offset).isDone()).isFalse();
     }
-    assertThat(submitRead(0, "b", 0).exceptionNow()).hasMessageContaining("queued reads");
+    assertThat(submitRead(0, "a", -1).exceptionNow()).hasMessageContaining("queued reads");
+    assertThat(submitRead(0, "b", 0)).isNotDone();
+    assertThat(submitRead(0, "b", 1).exceptionNow()).hasMessageContaining("queued reads");
 
     completeCall(0);
-    assertThat(submitRead(0, "b", 0)).isNotDone();
+    completeCall(1);
+    assertThat(submitRead(0, "a", -1)).isNotDone();
   }
 
   private CompletableFuture<PartitionResponse> submitRead(

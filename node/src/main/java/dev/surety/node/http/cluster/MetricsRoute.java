@@ -2,6 +2,7 @@ package dev.surety.node.http.cluster;
 
 import dev.surety.core.obligation.EffectLatency;
 import dev.surety.core.schedule.ProviderStatus;
+import dev.surety.node.ProcessLimits;
 import dev.surety.node.http.ApiContext;
 import dev.surety.node.http.ClusterStatistics;
 import dev.surety.node.http.Exchange;
@@ -55,6 +56,7 @@ public final class MetricsRoute {
           .toArray();
 
   private final ApiContext api;
+  private final MemoryMetrics memory;
   private final PrometheusMeterRegistry registry;
   private final Set<String> registeredProviders = new HashSet<>();
   private final Set<String> registeredProcessors = new HashSet<>();
@@ -70,6 +72,7 @@ public final class MetricsRoute {
   public MetricsRoute(ApiContext api, PrometheusMeterRegistry registry) {
     this.api = api;
     this.registry = registry;
+    memory = new MemoryMetrics(ProcessLimits.MEMORY, registry);
   }
 
   public Route createRoute() {
@@ -117,6 +120,7 @@ public final class MetricsRoute {
         Search.in(registry).tag("processor", id).meters().forEach(registry::remove);
       }
     }
+    memory.updateReservations();
     return registry.scrape();
   }
 

@@ -4,6 +4,7 @@ import dev.surety.core.stream.OffsetConflicts;
 import dev.surety.node.ProcessLimits;
 import dev.surety.node.http.ApiContext;
 import dev.surety.node.http.ApiException;
+import dev.surety.node.http.ClientBudget;
 import dev.surety.node.http.Exchange;
 import dev.surety.node.http.QueryParameters;
 import dev.surety.node.http.Route;
@@ -27,7 +28,6 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
-import java.util.concurrent.Semaphore;
 
 /** Appends to a stream, reads it, and starts live tails. */
 public final class EventRoutes {
@@ -39,20 +39,18 @@ public final class EventRoutes {
           ProcessLimits.MEMORY.maxAppendBytes, 2 * Limits.MAX_DATA_BYTES, Limits.MAX_BATCH_BYTES);
 
   private final ApiContext api;
-  private final Semaphore tailPermits;
   private final TenantShares tailShares;
   private final Counter appendedEvents;
 
   public EventRoutes(ApiContext api, MeterRegistry registry) {
     this.api = api;
     int tailCount = api.capacity().tailCount();
-    tailPermits = new Semaphore(tailCount);
     tailShares = new TenantShares("live tails", tailCount);
     appendedEvents =
         Counter.builder("surety.appended.events")
             .description("Events that this node acknowledged to clients, repeats included")
             .register(registry);
-    Gauge.builder("surety.http.tails", () -> tailCount - tailPermits.availablePermits())
+    Gauge.builder("surety.http.tails", api.tailBudget()::getUsed)
         .description("Open live tails")
         .register(registry);
   }
@@ -180,12 +178,14 @@ public final class EventRoutes {
             start.requirePreviousRecord(lastId, api.getMetadata().getConfiguration());
           }
           tailShares.reserveAmount(exchange.getPrincipal(), 1);
-          if (!tailPermits.tryAcquire()) {
+          ClientBudget.Holding tail = api.tailBudget().createHolding(exchange);
+          if (!tail.tryAdd(1, 0)) {
             tailShares.releaseAmount(exchange.getPrincipal(), 1);
             throw new ApiException(
                 429, "live tails: the limit is " + api.capacity().tailCount() + " for one node");
           }
-          exchange.whenClosed(tailPermits::release);
+          tail.allowEviction(exchange.getConnection()::abort);
+          exchange.whenClosed(tail::close);
           exchange.whenClosed(() -> tailShares.releaseAmount(exchange.getPrincipal(), 1));
           new LiveTail(api, exchange, limit).startStreaming(start);
         });

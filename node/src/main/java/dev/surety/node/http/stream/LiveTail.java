@@ -5,6 +5,7 @@ import dev.surety.node.http.ApiException;
 import dev.surety.node.http.Exchange;
 import dev.surety.node.http.Json;
 import dev.surety.node.http.PageReader;
+import dev.surety.node.http.PendingOutput;
 import dev.surety.node.http.event.RecordWriter;
 import dev.surety.node.http.transport.HttpConnection;
 import dev.surety.protocol.PartitionRequest;
@@ -41,6 +42,7 @@ final class LiveTail {
   /** Lets the line of an empty page come first. */
   private static final long MAX_SILENCE_NS = TimeUnit.MILLISECONDS.toNanos(POLL_WAIT_MS + 100);
 
+  private static final long PAGE_GROWTH_FACTOR = 4;
   private static final String IDLE_LINE = ": idle\n\n";
   private static final long RETRY_DELAY_MS = 200;
 
@@ -53,6 +55,10 @@ final class LiveTail {
   private final String stream;
   private final RecordWriter writer;
   private final int pageSize;
+
+  /** Grows with each page, so that a client which never reads costs only a few records. */
+  private int recordLimit = 1;
+
   private int recoveryCount;
   private long nextOffset;
   private long endOffset;
@@ -105,7 +111,7 @@ final class LiveTail {
     if (closed) {
       return;
     }
-    if (refusedBytes > 0 && !api.responseBudget().hasCapacity(refusedBytes)) {
+    if (refusedBytes > 0 && !api.responseBudget().canReserve(exchange, refusedBytes)) {
       retryLater();
       return;
     }
@@ -115,8 +121,8 @@ final class LiveTail {
   private CompletableFuture<ReadResponse> requestPage() {
     if (nextOffset < endOffset) {
       return lastPageBytes > PageReader.SMALL_PAGE_BYTES
-          ? api.pages().readLargeRecords(stream, nextOffset, pageSize)
-          : api.pages().readRecords(stream, nextOffset, pageSize);
+          ? api.pages().readLargeRecords(stream, nextOffset, recordLimit)
+          : api.pages().readRecords(stream, nextOffset, recordLimit);
     }
     PartitionRequest request =
         PartitionRequest.newBuilder()
@@ -152,32 +158,25 @@ final class LiveTail {
     }
     long byteCount = RecordWriter.estimateBytes(stream, page);
     // Small pages are outside the budget, so that slow readers of large ones do not stop them.
-    long reservedBytes = byteCount > POLL_PAGE_BYTES ? byteCount : 0;
-    if (reservedBytes > 0 && !api.responseBudget().tryReserve(reservedBytes)) {
-      refusedBytes = reservedBytes;
+    var output = new PendingOutput(api, exchange);
+    if (byteCount > POLL_PAGE_BYTES && !output.tryReservePage(byteCount)) {
+      refusedBytes = byteCount;
       retryLater();
       return;
     }
     refusedBytes = 0;
     nextOffset += page.getRecordsCount();
-    CompletableFuture.supplyAsync(
-            () -> renderEvents(page),
-            byteCount < Exchange.LARGE_BODY_BYTES ? Runnable::run : Exchange.BACKGROUND)
+    recordLimit = Math.clamp(PAGE_GROWTH_FACTOR * page.getRecordsCount(), recordLimit, pageSize);
+    CompletableFuture.supplyAsync(() -> renderEvents(page), exchange.selectExecutor(byteCount))
         .whenCompleteAsync(
             (events, error) -> {
-              long excessBytes = error == null ? events.readableBytes() - reservedBytes : 0;
+              int renderedBytes = error == null ? events.readableBytes() : 0;
               ChannelFuture written =
                   error == null
                       ? writeLines(events)
                       : connection.getChannel().newFailedFuture(error);
-              exchange.limitUnsentBytes(written, excessBytes);
-              exchange.limitTenantShare(written, reservedBytes + excessBytes);
-              continueAfter(
-                  written.addListener(
-                      _ -> {
-                        api.responseBudget().release(reservedBytes);
-                        lastPageNs = System.nanoTime();
-                      }));
+              output.reserveUntilWritten(written, renderedBytes);
+              continueAfter(written.addListener(_ -> lastPageNs = System.nanoTime()));
             },
             exchange.getEventLoop());
   }

@@ -53,6 +53,9 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
   private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
   private static final int IDLE_TIMEOUT_MINUTES = 10;
 
+  /** The kernel would hold megabytes for each stalled tail, and then drop everybody's packets. */
+  private static final int STREAM_SEND_BUFFER_BYTES = 128 << 10;
+
   private final Channel channel;
   private final RequestHandler handler;
   private final RequestDecoder decoder;
@@ -134,6 +137,9 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   /** Starts a response of unknown length with the status 200. */
   public void startStream(String contentType) {
+    if (channel.isActive()) {
+      channel.config().setOption(ChannelOption.SO_SNDBUF, STREAM_SEND_BUFFER_BYTES);
+    }
     addHeader(HttpHeaderNames.CONTENT_TYPE, contentType);
     if (isHttp10) {
       keepAlive = false;
