@@ -4,6 +4,7 @@ import dev.surety.core.share.FairShare;
 import dev.surety.protocol.BudgetReservation;
 import dev.surety.protocol.ResourceBudget;
 import java.util.Objects;
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 public final class ClientBudget {
   private final String ownerName;
   private final ResourceBudget budget;
+  private final LongAdder heldAmount = new LongAdder();
 
   /** The holdings that can be evicted, by client. Its monitor guards their {@code item}s. */
   private final FairShare<String, Holding> evictable = new FairShare<>();
@@ -29,8 +31,9 @@ public final class ClientBudget {
     return budget.getLimit();
   }
 
+  /** Returns what this server's clients hold. The servers of one process share the budget. */
   public long getUsed() {
-    return budget.getUsed();
+    return heldAmount.sum();
   }
 
   public Holding createHolding(Exchange exchange) {
@@ -68,14 +71,14 @@ public final class ClientBudget {
 
     /** Adds {@code amount} if that leaves {@code headroom} for others. */
     public boolean tryAdd(long amount, long headroom) {
-      if (onEvicted == null && reservation.tryReserve(budget, amount, headroom)) {
+      if (onEvicted == null && tryReserve(amount, headroom)) {
         return true;
       }
       synchronized (evictable) {
         if (closed || isEvicted()) {
           return false;
         }
-        while (!reservation.tryReserve(budget, amount, headroom)) {
+        while (!tryReserve(amount, headroom)) {
           var victim =
               evictable.findVictim(
                   exchange.getClientKey(), amount + (item == null ? getAmount() : 0));
@@ -94,6 +97,7 @@ public final class ClientBudget {
     /** Adds {@code amount} to a holding that cannot be evicted, also above the limit. */
     void forceAdd(long amount) {
       reservation.forceReserve(budget, amount);
+      heldAmount.add(amount);
     }
 
     /** From now on, {@code action} may run on the event loop, and has to free what is held. */
@@ -126,6 +130,17 @@ public final class ClientBudget {
     public void close() {
       closed = true;
       forbidEviction();
+      closeReservation();
+    }
+
+    private boolean tryReserve(long amount, long headroom) {
+      boolean isReserved = reservation.tryReserve(budget, amount, headroom);
+      heldAmount.add(isReserved ? amount : 0);
+      return isReserved;
+    }
+
+    private void closeReservation() {
+      heldAmount.add(-getAmount());
       reservation.close();
     }
 
@@ -136,7 +151,7 @@ public final class ClientBudget {
     private void evictHolding() {
       evictable.remove(Objects.requireNonNull(item));
       item = null;
-      reservation.close();
+      closeReservation();
       exchange.getEventLoop().execute(Objects.requireNonNull(onEvicted));
     }
   }
