@@ -16,6 +16,7 @@ import com.fasterxml.jackson.databind.node.NullNode;
 import java.io.IOException;
 import java.lang.reflect.Type;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -41,11 +42,28 @@ public final class DataCodec {
   private static final ObjectWriter DATA_WRITER =
       MAPPER.writer().with(JsonWriteFeature.COMBINE_UNICODE_SURROGATES_IN_UTF8.mappedFeature());
 
+  private static final ClassValue<Optional<PlainCodec>> PLAIN_READERS = cachePlainCodecs(MAPPER);
+  private static final ClassValue<Optional<PlainCodec>> PLAIN_WRITERS =
+      cachePlainCodecs(PAYLOAD_MAPPER);
+
   private DataCodec() {}
 
+  private static ClassValue<Optional<PlainCodec>> cachePlainCodecs(ObjectMapper mapper) {
+    return new ClassValue<>() {
+      @Override
+      protected Optional<PlainCodec> computeValue(Class<?> type) {
+        return Optional.ofNullable(PlainCodecs.createDataCodec(type, mapper));
+      }
+    };
+  }
+
   public static byte[] encode(String description, @Nullable Object value) {
-    byte[] json = SortPass.writeSorted(() -> writeValue(description, PAYLOAD_WRITER, value));
-    checkSyntax(description, json);
+    PlainCodec codec = value == null ? null : PLAIN_WRITERS.get(value.getClass()).orElse(null);
+    byte[] json = value == null || codec == null ? null : codec.tryEncodeValue(value);
+    if (json == null) {
+      json = SortPass.writeSorted(() -> writeValue(description, PAYLOAD_WRITER, value));
+      checkSyntax(description, json);
+    }
     return json;
   }
 
@@ -90,6 +108,11 @@ public final class DataCodec {
   }
 
   public static <T> T decode(String description, byte[] json, Class<T> type) {
+    PlainCodec codec = PLAIN_READERS.get(type).orElse(null);
+    Object plainValue = codec == null ? null : codec.tryDecodeValue(json);
+    if (plainValue != null) {
+      return type.cast(plainValue);
+    }
     try {
       return requireValue(
           description, json.length == 0 ? null : readValue(description, READER, json, type), type);

@@ -11,12 +11,22 @@ final class JsonCursor {
   /** Every integer with this many digits fits a long. */
   private static final int MAX_DIGIT_COUNT = 18;
 
+  /** Below Jackson's limit. */
+  private static final int MAX_NAME_LENGTH = 1024;
+
   private byte[] bytes;
   private int position;
 
   /** Reads {@code bytes}, or writes to them and replaces them when they are full. */
   JsonCursor(byte[] bytes) {
     this.bytes = bytes;
+  }
+
+  /** Throws unless {@code isExpected}. */
+  static void require(boolean isExpected) {
+    if (!isExpected) {
+      throw new MismatchException();
+    }
   }
 
   boolean isAtEnd() {
@@ -40,7 +50,7 @@ final class JsonCursor {
 
   void expectByte(char expected) {
     if (bytes[position++] != expected) {
-      throw createMismatch();
+      throw new MismatchException();
     }
   }
 
@@ -49,7 +59,7 @@ final class JsonCursor {
     int start = position;
     for (int index = 0; index < expected.length; index++) {
       if (input[start + index] != expected[index]) {
-        throw createMismatch();
+        throw new MismatchException();
       }
     }
     position = start + expected.length;
@@ -72,22 +82,35 @@ final class JsonCursor {
     return new String(input, start, end - start, ISO_8859_1);
   }
 
-  /** Returns null and reads nothing unless a short sequence of digits without a sign follows. */
-  @Nullable Long readNaturalNumber() {
+  /** Reads a field's name and its colon. */
+  String readName() {
+    String name = readAsciiString();
+    if (name == null || name.length() > MAX_NAME_LENGTH) {
+      throw new MismatchException();
+    }
+    expectByte(':');
+    return name;
+  }
+
+  /** Returns null and reads nothing unless a short integer follows. */
+  @Nullable Long readInteger() {
     byte[] input = bytes;
-    int end = position;
+    boolean isNegative = input[position] == '-';
+    int start = isNegative ? position + 1 : position;
+    int end = start;
     long value = 0;
-    for (byte next; (next = input[end]) >= '0' && next <= '9'; end++) {
+    byte next;
+    for (; (next = input[end]) >= '0' && next <= '9'; end++) {
       value = 10 * value + (next - '0');
     }
-    int digitCount = end - position;
-    if (digitCount == 0
-        || digitCount > MAX_DIGIT_COUNT
-        || (digitCount > 1 && input[position] == '0')) {
+    if (end == start
+        || end - start > MAX_DIGIT_COUNT
+        || (input[start] == '0' && end > position + 1)
+        || (next != ',' && next != '}' && next != ']')) {
       return null;
     }
     position = end;
-    return value;
+    return isNegative ? -value : value;
   }
 
   /** Returns the bytes of the next string, number or boolean, which may be invalid. */
@@ -146,7 +169,12 @@ final class JsonCursor {
     }
   }
 
-  private IllegalArgumentException createMismatch() {
-    return new IllegalArgumentException("Unexpected JSON near byte " + position);
+  /** Has no stack trace, because it only passes the input to Jackson. */
+  private static final class MismatchException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    MismatchException() {
+      super("Unexpected JSON", null, false, false);
+    }
   }
 }

@@ -4,13 +4,16 @@ import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Converts the state values of a type that needs none of Jackson's features, at a fraction of
- * Jackson's cost in a JVM that has just started. It writes the same bytes as Jackson and reads only
- * those. Any other input is left to Jackson, which converts it or describes the error. See
+ * Converts the values of a type that needs none of Jackson's features, at a fraction of Jackson's
+ * cost in a JVM that has just started. It writes the same bytes as Jackson, and reads JSON without
+ * whitespace. Any other input is left to Jackson, which converts it or describes the error. See
  * journal/plain-codec.md.
  */
 abstract class PlainCodec {
-  private static final byte[] NULL = {'n', 'u', 'l', 'l'};
+  static final byte[] NULL = {'n', 'u', 'l', 'l'};
+
+  /** Longer input can exceed Jackson's limit for a string. */
+  private static final int MAX_INPUT_BYTES = 16 << 20;
 
   private static final int BUFFER_BYTES = 16 << 10;
 
@@ -18,14 +21,16 @@ abstract class PlainCodec {
   private static final AtomicReferenceArray<byte @Nullable []> BUFFERS =
       new AtomicReferenceArray<>(16);
 
-  /** Returns null unless {@code value} is certain to be read back equal. */
+  /**
+   * Returns null for a value that is left to Jackson, such as a state that is read back changed.
+   */
   final byte @Nullable [] tryEncodeValue(Object value) {
     int slot = (int) (Thread.currentThread().threadId() % BUFFERS.length());
     byte[] pooled = BUFFERS.getAndSet(slot, null);
     byte[] buffer = pooled == null ? new byte[BUFFER_BYTES] : pooled;
     var output = new JsonCursor(buffer);
     try {
-      return areEqual(value, writeValue(value, output)) ? output.copyWrittenBytes() : null;
+      return areNullablesEqual(value, writeValue(value, output)) ? output.copyWrittenBytes() : null;
     } catch (Error e) {
       throw e;
     } catch (Throwable e) {
@@ -35,8 +40,11 @@ abstract class PlainCodec {
     }
   }
 
-  /** Returns null unless {@code json} has exactly the fields of the type, in their order. */
+  /** Returns null for JSON that is left to Jackson, such as a state with an unknown field. */
   final @Nullable Object tryDecodeValue(byte[] json) {
+    if (json.length > MAX_INPUT_BYTES) {
+      return null;
+    }
     var input = new JsonCursor(json);
     try {
       Object value = readValue(input);
@@ -48,7 +56,7 @@ abstract class PlainCodec {
     }
   }
 
-  /** Writes {@code value}, and returns what {@link #readValue} would return for those bytes. */
+  /** Writes {@code value}, and returns for a state what {@link #readValue} would return. */
   abstract Object writeValue(Object value, JsonCursor output) throws Throwable;
 
   abstract Object readValue(JsonCursor input) throws Throwable;
@@ -66,7 +74,7 @@ abstract class PlainCodec {
     return null;
   }
 
-  final @Nullable Object readNullable(JsonCursor input) throws Throwable {
+  @Nullable Object readNullable(JsonCursor input) throws Throwable {
     if (input.peekByte() != NULL[0]) {
       return readValue(input);
     }

@@ -1,11 +1,11 @@
 package dev.surety.sdk.json;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
-import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.annotation.OptBoolean;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import java.io.IOException;
+import dev.surety.sdk.json.PlainRecordCodec.Property;
 import java.lang.annotation.Annotation;
-import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Constructor;
@@ -13,12 +13,9 @@ import java.lang.reflect.Method;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
-import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -31,47 +28,71 @@ import org.jspecify.annotations.Nullable;
 final class PlainCodecs {
   private static final MethodType GETTER_TYPE = MethodType.genericMethodType(1);
 
-  private PlainCodecs() {}
+  private final ObjectMapper mapper;
+  private final boolean isState;
 
-  /** Returns null if {@code type} needs Jackson. {@code mapper} converts its uncommon scalars. */
-  static @Nullable PlainCodec createCodec(Type type, ObjectMapper mapper) {
+  private PlainCodecs(ObjectMapper mapper, boolean isState) {
+    this.mapper = mapper;
+    this.isState = isState;
+  }
+
+  /**
+   * Returns null if {@code type} needs Jackson. The codec reads only what it writes, and writes
+   * only what it reads back equal. {@code mapper} converts its uncommon scalars.
+   */
+  static @Nullable PlainCodec createStateCodec(Type type, ObjectMapper mapper) {
+    return new PlainCodecs(mapper, /* isState= */ true).createRootCodec(type);
+  }
+
+  /**
+   * Like {@link #createStateCodec}, for event data and payloads. They may contain trees, fields may
+   * be unknown, missing or in any order, and nothing is read back.
+   */
+  static @Nullable PlainCodec createDataCodec(Class<?> type, ObjectMapper mapper) {
+    return new PlainCodecs(mapper, /* isState= */ false).createRootCodec(type);
+  }
+
+  private @Nullable PlainCodec createRootCodec(Type type) {
     try {
       return type instanceof Class<?> rawType && !rawType.isRecord()
           ? null
-          : createCodec(type, mapper, Set.of());
-    } catch (ReflectiveOperationException | JsonProcessingException e) {
+          : createCodec(type, Set.of());
+    } catch (ReflectiveOperationException e) {
       return null;
     }
   }
 
-  private static @Nullable PlainCodec createCodec(
-      Type type, ObjectMapper mapper, Set<Type> ancestors)
-      throws ReflectiveOperationException, JsonProcessingException {
+  private @Nullable PlainCodec createCodec(Type type, Set<Type> ancestors)
+      throws ReflectiveOperationException {
     if (type instanceof ParameterizedType generic && generic.getRawType().equals(List.class)) {
-      PlainCodec elementCodec = createCodec(generic.getActualTypeArguments()[0], mapper, ancestors);
-      return elementCodec == null ? null : new ListCodec(elementCodec);
+      PlainCodec elementCodec = createCodec(generic.getActualTypeArguments()[0], ancestors);
+      return elementCodec == null ? null : new PlainListCodec(elementCodec);
     }
     if (!(type instanceof Class<?> rawType)) {
       return null;
     }
     if (ValueComparison.isLosslessScalar(rawType)) {
-      return new ScalarCodec(rawType, mapper);
+      return new PlainScalarCodec(rawType, mapper);
+    }
+    if (rawType == JsonNode.class && !isState) {
+      return new PlainTreeCodec(mapper);
     }
     // The JSON of a recursive type can exceed the parser's nesting limit.
     return rawType.isRecord() && !ancestors.contains(type) && !ValueFields.isOpaque(rawType)
-        ? createRecordCodec(rawType, mapper, ancestors)
+        ? createRecordCodec(rawType, ancestors)
         : null;
   }
 
-  private static @Nullable PlainCodec createRecordCodec(
-      Class<?> type, ObjectMapper mapper, Set<Type> ancestors)
-      throws ReflectiveOperationException, JsonProcessingException {
+  private @Nullable PlainCodec createRecordCodec(Class<?> type, Set<Type> ancestors)
+      throws ReflectiveOperationException {
     RecordComponent[] components = type.getRecordComponents();
     Constructor<?> constructor =
         type.getDeclaredConstructor(
             Stream.of(components).map(RecordComponent::getType).toArray(Class<?>[]::new));
     List<Method> accessors = Stream.of(components).map(RecordComponent::getAccessor).toList();
-    if (components.length == 0 || !hasDefaultBinding(type, constructor, accessors)) {
+    if (components.length == 0
+        || components.length > PlainRecordCodec.MAX_PROPERTY_COUNT
+        || !hasDefaultBinding(type, constructor, accessors)) {
       return null;
     }
     Set<Type> path = new HashSet<>(ancestors);
@@ -79,33 +100,39 @@ final class PlainCodecs {
     MethodHandles.Lookup lookup = MethodHandles.privateLookupIn(type, MethodHandles.lookup());
     var properties = new Property[components.length];
     for (int index = 0; index < properties.length; index++) {
-      PlainCodec codec = createCodec(components[index].getGenericType(), mapper, path);
-      if (codec == null) {
-        return null;
-      }
+      PlainCodec codec = createCodec(components[index].getGenericType(), path);
       Method accessor = accessors.get(index);
       JsonProperty annotation = accessor.getAnnotation(JsonProperty.class);
       String name =
           annotation == null || annotation.value().isEmpty()
               ? accessor.getName()
               : annotation.value();
-      String prefix = (index == 0 ? "{" : ",") + mapper.writeValueAsString(name) + ":";
+      var prefix = new JsonCursor(new byte[0]);
+      prefix.writeByte(index == 0 ? '{' : ',');
+      if (codec == null || !prefix.writeAsciiString(name)) {
+        return null;
+      }
+      prefix.writeByte(':');
       properties[index] =
           new Property(
-              prefix.getBytes(StandardCharsets.UTF_8),
+              name,
+              prefix.copyWrittenBytes(),
+              annotation != null
+                  && (annotation.required() || annotation.isRequired() == OptBoolean.TRUE),
               codec,
               lookup.unreflect(accessor).asType(GETTER_TYPE),
               lookup
                   .unreflectGetter(type.getDeclaredField(accessor.getName()))
                   .asType(GETTER_TYPE));
     }
-    return new RecordCodec(
+    return new PlainRecordCodec(
         lookup
             .unreflectConstructor(constructor)
             .asFixedArity()
             .asType(MethodType.genericMethodType(properties.length))
             .asSpreader(Object[].class, properties.length),
-        properties);
+        properties,
+        isState ? null : new PlainTreeCodec(mapper));
   }
 
   private static boolean hasDefaultBinding(
@@ -121,6 +148,7 @@ final class PlainCodecs {
           property != null && !property.value().isEmpty() && !property.value().equals(name);
       if (annotations.length != (property == null ? 0 : 1)
           || (property != null && property.access() != JsonProperty.Access.AUTO)
+          || (property != null && property.index() != JsonProperty.INDEX_UNKNOWN)
           || !Arrays.equals(annotations, constructor.getParameterAnnotations()[index])
           || !Arrays.equals(annotations, type.getDeclaredField(name).getAnnotations())
           || !propertyNames.add(name)
@@ -139,161 +167,5 @@ final class PlainCodecs {
         && type.getInterfaces().length == 0
         && type.getDeclaredConstructors().length == 1
         && constructor.getAnnotations().length == 0;
-  }
-
-  /**
-   * @param prefix the JSON between the previous value and this one
-   */
-  @SuppressWarnings("ArrayRecordComponent") // Never compared.
-  private record Property(
-      byte[] prefix, PlainCodec codec, MethodHandle accessor, MethodHandle fieldGetter) {}
-
-  private static final class RecordCodec extends PlainCodec {
-    private final MethodHandle constructor;
-    private final Property[] properties;
-
-    RecordCodec(MethodHandle constructor, Property[] properties) {
-      this.constructor = constructor;
-      this.properties = properties;
-    }
-
-    @Override
-    Object writeValue(Object value, JsonCursor output) throws Throwable {
-      @Nullable Object[] arguments = new Object[properties.length];
-      for (int index = 0; index < arguments.length; index++) {
-        Property property = properties[index];
-        output.writeBytes(property.prefix);
-        arguments[index] =
-            property.codec.writeNullable((Object) property.accessor.invokeExact(value), output);
-      }
-      output.writeByte('}');
-      return (Object) constructor.invokeExact(arguments);
-    }
-
-    @Override
-    Object readValue(JsonCursor input) throws Throwable {
-      @Nullable Object[] arguments = new Object[properties.length];
-      for (int index = 0; index < arguments.length; index++) {
-        input.expectBytes(properties[index].prefix);
-        arguments[index] = properties[index].codec.readNullable(input);
-      }
-      input.expectByte('}');
-      return (Object) constructor.invokeExact(arguments);
-    }
-
-    @Override
-    boolean areEqual(Object value, Object copy) throws Throwable {
-      for (Property property : properties) {
-        if (!property.codec.areNullablesEqual(
-            (Object) property.fieldGetter.invokeExact(value),
-            (Object) property.fieldGetter.invokeExact(copy))) {
-          return false;
-        }
-      }
-      return true;
-    }
-  }
-
-  private static final class ListCodec extends PlainCodec {
-    private final PlainCodec elementCodec;
-
-    ListCodec(PlainCodec elementCodec) {
-      this.elementCodec = elementCodec;
-    }
-
-    @Override
-    Object writeValue(Object value, JsonCursor output) throws Throwable {
-      // The annotations or fields of the user's own list class could matter.
-      if (!isJdkObject(value)) {
-        throw new ClassCastException(value.getClass().getName());
-      }
-      Object[] elements = ((List<?>) value).toArray();
-      List<@Nullable Object> copy = new ArrayList<>(elements.length);
-      output.writeByte('[');
-      for (int index = 0; index < elements.length; index++) {
-        if (index > 0) {
-          output.writeByte(',');
-        }
-        copy.add(elementCodec.writeNullable(elements[index], output));
-      }
-      output.writeByte(']');
-      return copy;
-    }
-
-    @Override
-    Object readValue(JsonCursor input) throws Throwable {
-      List<@Nullable Object> list = new ArrayList<>();
-      input.expectByte('[');
-      if (!input.skipByte(']')) {
-        do {
-          list.add(elementCodec.readNullable(input));
-        } while (input.skipByte(','));
-        input.expectByte(']');
-      }
-      return list;
-    }
-
-    @Override
-    boolean areEqual(Object value, Object copy) throws Throwable {
-      Object[] elements = ((List<?>) value).toArray();
-      Object[] copies = ((List<?>) copy).toArray();
-      boolean areEqual = elements.length == copies.length && isJdkObject(value);
-      for (int index = 0; areEqual && index < elements.length; index++) {
-        areEqual = elementCodec.areNullablesEqual(elements[index], copies[index]);
-      }
-      return areEqual;
-    }
-
-    private static boolean isJdkObject(Object value) {
-      return value.getClass().getClassLoader() == null;
-    }
-  }
-
-  /** Converts plain strings and integers itself, and passes each other scalar to Jackson. */
-  private static final class ScalarCodec extends PlainCodec {
-    private static final byte[] TRUE = {'t', 'r', 'u', 'e'};
-    private static final byte[] FALSE = {'f', 'a', 'l', 's', 'e'};
-
-    private final Class<?> type;
-    private final ObjectMapper mapper;
-
-    ScalarCodec(Class<?> type, ObjectMapper mapper) {
-      this.type = MethodType.methodType(type).wrap().returnType();
-      this.mapper = mapper;
-    }
-
-    @Override
-    Object writeValue(Object value, JsonCursor output) throws JsonProcessingException {
-      if (value.getClass() != type) {
-        throw new ClassCastException(value.getClass().getName());
-      } else if (type == Long.class || type == Integer.class) {
-        output.writeLong(((Number) value).longValue());
-      } else if (type == Boolean.class) {
-        output.writeBytes((Boolean) value ? TRUE : FALSE);
-      } else if (type != String.class || !output.writeAsciiString((String) value)) {
-        output.writeBytes(mapper.writeValueAsBytes(value));
-      }
-      return value;
-    }
-
-    @Override
-    Object readValue(JsonCursor input) throws IOException {
-      Object value = null;
-      if (type == String.class) {
-        value = input.readAsciiString();
-      } else if (type == Long.class) {
-        value = input.readNaturalNumber();
-      } else if (type == Integer.class) {
-        Long number = input.readNaturalNumber();
-        value = number == null ? null : Integer.valueOf(Math.toIntExact(number));
-      } else if (type == Boolean.class) {
-        boolean isTrue = input.peekByte() == TRUE[0];
-        input.expectBytes(isTrue ? TRUE : FALSE);
-        value = isTrue;
-      }
-      return value != null
-          ? value
-          : Objects.requireNonNull(mapper.readValue(input.readScalar(), type));
-    }
   }
 }

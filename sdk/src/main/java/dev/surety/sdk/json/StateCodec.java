@@ -46,7 +46,7 @@ public final class StateCodec {
     javaType = MAPPER.constructType(type);
     shape = StateShape.classifyType(javaType, MAPPER.getTypeFactory());
     isLossless = isLossless(javaType);
-    plainCodec = isLossless ? null : PlainCodecs.createCodec(type, MAPPER);
+    plainCodec = isLossless ? null : PlainCodecs.createStateCodec(type, MAPPER);
   }
 
   public static StateCodec forType(Type type) {

@@ -25,7 +25,7 @@ class PlainCodecTest {
 
   record Scalars(
       String text,
-      @JsonProperty("n\u00e4me\"") long number,
+      @JsonProperty("renamed_number") long number,
       Integer count,
       boolean flag,
       double ratio,
@@ -63,6 +63,10 @@ class PlainCodecTest {
 
   record Colliding(@JsonProperty("second") String first, String second) {}
 
+  record Reordered(String first, @JsonProperty(index = 0) String second) {}
+
+  record EscapedName(@JsonProperty("n\u00e4me\"") long number) {}
+
   record Untyped(Object value) {}
 
   record Recursive(List<Recursive> children) {}
@@ -82,7 +86,7 @@ class PlainCodecTest {
             new Masking("secret"));
 
     assertThat(
-            PlainCodecs.createCodec(Parent.class, MAPPER)
+            PlainCodecs.createStateCodec(Parent.class, MAPPER)
                 .writeValue(value, new JsonCursor(new byte[0])))
         .isEqualTo(MAPPER.readValue(MAPPER.writeValueAsBytes(value), Parent.class))
         .isNotEqualTo(value);
@@ -110,7 +114,7 @@ class PlainCodecTest {
 
   @Test
   void writesAndReadsTheSameBytesAsJackson() throws Throwable {
-    PlainCodec codec = PlainCodecs.createCodec(Scalars.class, MAPPER);
+    PlainCodec codec = PlainCodecs.createStateCodec(Scalars.class, MAPPER);
     var random = new Random(1);
     for (int count = 0; count < 2000; count++) {
       Scalars value = createScalars(random);
@@ -178,11 +182,13 @@ class PlainCodecTest {
         Formatted.class,
         WriteOnly.class,
         Colliding.class,
+        Reordered.class,
+        EscapedName.class,
         Untyped.class,
         Recursive.class,
         WithGetter.class
       })
   void leavesACustomizedTypeToTheParser(Class<?> type) {
-    assertThat(PlainCodecs.createCodec(type, MAPPER)).isNull();
+    assertThat(PlainCodecs.createStateCodec(type, MAPPER)).isNull();
   }
 }
