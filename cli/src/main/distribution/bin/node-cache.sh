@@ -19,7 +19,7 @@ wait_for_class_list() {
 build_node_cache() {
   # SURETY_JAVA_OPTS is left out, because it may name agents, ports and log files.
   wait_for_class_list &&
-    nice -n 10 "$java_home/bin/java" "${options[@]}" -XX:+UseG1GC -Xmx2g -Xshare:dump \
+    "$java_home/bin/java" "${options[@]}" -XX:+UseG1GC -Xmx2g -Xshare:dump \
       "-XX:SharedClassListFile=$class_list.complete" "-XX:SharedArchiveFile=$cache_file.lock/cache" -cp "$class_path" &&
     publish_cache "$cache_file.lock/cache" node 4 || true
   rm -rf "$cache_file.lock"
