@@ -1,0 +1,25 @@
+# Converting plain records without Jackson
+
+## Problem
+A worker runs only the first compiler, and a storm meets it cold. Jackson's generic code and reflection took a third of its time in `deploy-production`.
+After states were converted directly, `Event.dataAs` and the payloads still took 1.1 of the workers' 10 CPU seconds, and 35% of a worker's time in `throughput`.
+
+## Options
+| Option | Result |
+|---|---|
+| The optimizing compiler in workers | [6 more CPU seconds](production-deploy.md) in a storm. It cannot start later, because the first compiler's code is final |
+| Lambdas instead of method handles, which took about 0.6 s of a storm | Not possible: the SDK has no lookup with full privileges in the processor's class loader |
+| **A direct codec that gives up** | Chosen |
+
+`PlainCodec` handles records of scalars, lists and such records whose only annotation is `@JsonProperty`. On any input that it does not expect, and on any exception, the whole value goes to Jackson.
+So it has no error messages and no rules of its own, and a mistake can only be to accept too much. Seeded tests compare it with Jackson on damaged and random JSON.
+
+| | States | Event data and payloads |
+|---|---|---|
+| Reads | Exactly the fields that it writes, in their order | Any order, missing and unknown fields, and JSON trees |
+| Writes | Calls each constructor with what it wrote, and compares the copy | Nothing is read back, as before |
+
+A state that it decodes has no unknown field. That replaces the strict decoding with which `worker.fields` finds such fields, so an ordinary event pays nothing for them but two small maps.
+
+The withdrawn version ignored `@JsonProperty(index)`, which changes the order of the fields. That did no harm to a state, but would have changed a payload.
+[storm-changes.md](storm-changes.md) has the gains.

@@ -1,0 +1,1 @@
+# The changes to the deploy storm, one by one
