@@ -11,6 +11,7 @@ import dev.surety.core.port.WorkerLink;
 import dev.surety.core.query.Responses;
 import dev.surety.core.state.StreamKeys;
 import dev.surety.protocol.AppendRequest;
+import dev.surety.protocol.BudgetReservation;
 import dev.surety.protocol.Command;
 import dev.surety.protocol.Delivery;
 import dev.surety.protocol.DeliveryResult;
@@ -93,11 +94,12 @@ class EncodedStateTest {
             fixture.getHello().toBuilder().setWorkerId("other").build(), new ArrayList<>());
     fixture.partition.addWorker(worker);
     fixture.partition.removeWorker(fixture);
-    memory.stateLoads.forceReserve(memory.stateLoads.getLimit());
+    var otherLoad = new BudgetReservation("test");
+    otherLoad.forceReserve(memory.stateLoads, memory.stateLoads.getLimit());
     fixture.append("s", createEvent("b", "t"));
     assertThat(worker.deliveries()).isEmpty();
 
-    memory.stateLoads.release(memory.stateLoads.getLimit());
+    otherLoad.close();
     fixture.advanceTime(Duration.ofMillis(ResourceBudget.RETRY_INTERVAL_MS));
     assertThat(worker.deliveries()).hasSize(1);
     assertThat(memory.stateLoads.getUsed()).isZero();

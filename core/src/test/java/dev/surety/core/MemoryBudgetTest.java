@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import dev.surety.core.leader.PartitionSettings;
 import dev.surety.core.memory.PartitionMemory;
 import dev.surety.core.port.ProviderCall;
+import dev.surety.protocol.BudgetReservation;
 import dev.surety.protocol.DeliveryResult;
 import dev.surety.protocol.EncodedStateEntries;
 import dev.surety.protocol.ResourceBudget;
@@ -104,12 +105,13 @@ class MemoryBudgetTest {
 
   @Test
   void deliveriesWaitWhileOtherPartitionsHoldTheBudget() {
-    memory.deliveries.forceReserve(memory.deliveries.getLimit());
+    var socket = new BudgetReservation("test");
+    socket.forceReserve(memory.deliveries, memory.deliveries.getLimit());
     fixture.append("s", PartitionFixture.createEvent("a", "x"));
     fixture.advanceTime(Duration.ofSeconds(1));
     assertThat(fixture.deliveries).isEmpty();
 
-    memory.deliveries.release(memory.deliveries.getLimit());
+    socket.close();
     fixture.advanceTime(Duration.ofMillis(ResourceBudget.RETRY_INTERVAL_MS));
     assertThat(fixture.deliveries).isNotEmpty();
   }

@@ -89,6 +89,17 @@ class OverloadTest {
   }
 
   @Test
+  void refusesNoAppendWhileTheBacklogOfADeployDrainsSlowly() {
+    fixture.partition.removeWorker(fixture);
+    offerAppends(300, 120, () -> {});
+    fixture.partition.addWorker(fixture);
+
+    offerAppends(250, 120, () -> grantPermits(130));
+
+    assertThat(replies).noneMatch(Reply::refused);
+  }
+
+  @Test
   void asksProducersToWaitLongerTheMoreItRefuses() {
     fixture.processor = event -> List.of();
     offerAppends(50, 300, () -> {});

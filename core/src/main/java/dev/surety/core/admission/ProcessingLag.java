@@ -35,7 +35,10 @@ final class ProcessingLag {
 
   private static final int MAX_BUCKET_INDEX = 8 * BUCKETS_PER_LATE_TIME;
 
-  /** A backlog is being cleared while it loses one obligation for this many outcomes. */
+  /**
+   * A backlog is being cleared, and no lag counts, while one of this many outcomes shrinks the
+   * backlog, or is for an event from before a deploy's end.
+   */
   private static final int OUTCOMES_PER_CLEARED_OBLIGATION = 4;
 
   /** How long new workers may take to catch up, after a worker has connected or left. */
@@ -50,6 +53,7 @@ final class ProcessingLag {
   private final int[] streamCountsByLag = new int[MAX_BUCKET_INDEX + 1];
   private long appendCount;
   private long outcomeCount;
+  private long deployOutcomeCount;
   private long initialOpenCount;
   private long minCommitNs = Long.MAX_VALUE;
 
@@ -75,8 +79,11 @@ final class ProcessingLag {
   void recordOutcome(String stream, OpenObligation obligation) {
     outcomeCount++;
     long dueAtMs = Math.max(obligation.getSourceTimeMs(), obligation.getNotBeforeMs());
+    if (dueAtMs < deployEndMs) {
+      deployOutcomeCount++;
+      return;
+    }
     if (appendCount == 0
-        || dueAtMs < deployEndMs
         || obligation.getHistory().getAttemptCount() != 1
         || obligation.getHistory().getAttemptsCount() != 1) {
       return;
@@ -96,8 +103,8 @@ final class ProcessingLag {
         context.state().getProviderCounts().values().stream()
             .mapToLong(ProviderCounts::getOpenCount)
             .sum();
-    boolean isClearingBacklog =
-        OUTCOMES_PER_CLEARED_OBLIGATION * (initialOpenCount - openCount) > outcomeCount;
+    long clearedCount = Math.max(initialOpenCount - openCount, deployOutcomeCount);
+    boolean isClearingBacklog = OUTCOMES_PER_CLEARED_OBLIGATION * clearedCount > outcomeCount;
     double lateness = isClearingBacklog ? 1 : computeLateness();
     if (appendCount > 0) {
       lateMs = Math.max(MIN_LATE_MS, LATE_ROUND_COUNT * TimeUnit.NANOSECONDS.toMillis(minCommitNs));
@@ -106,6 +113,7 @@ final class ProcessingLag {
     Arrays.fill(streamCountsByLag, 0);
     appendCount = 0;
     outcomeCount = 0;
+    deployOutcomeCount = 0;
     initialOpenCount = openCount;
     minCommitNs = Long.MAX_VALUE;
     return lateness;

@@ -22,6 +22,7 @@ import dev.surety.node.partition.EventLoops.Loop;
 import dev.surety.node.permit.PermitService;
 import dev.surety.node.routing.LocalLeaders;
 import dev.surety.node.storage.RocksResources;
+import dev.surety.protocol.BudgetReservation;
 import dev.surety.protocol.ClusterMetadata;
 import dev.surety.protocol.DeliveryResult;
 import dev.surety.protocol.Evidence;
@@ -181,11 +182,12 @@ public final class LocalPartitions implements LocalLeaders {
     resultsByPartition.forEach(
         (index, group) -> {
           long byteCount = group.stream().mapToLong(HeapSizes::estimateBytes).sum();
-          memory.commands.forceReserve(byteCount);
+          var reservation = new BudgetReservation("results");
+          reservation.forceReserve(memory.commands, byteCount);
           postTask(
               index,
               partition -> {
-                memory.commands.release(byteCount); // The batcher counts their commands.
+                reservation.close(); // The batcher counts their commands.
                 group.forEach(each -> partition.handleDeliveryResult(worker, each));
               });
         });

@@ -38,6 +38,10 @@ public final class PartitionRouter implements RequestRouter {
   /** Approximates the objects of a request, so that the limit also bounds small ones. */
   private static final int REQUEST_OVERHEAD_BYTES = 1024;
 
+  /** A larger request leaves a part of the budget to smaller ones. */
+  private static final int MAX_SMALL_REQUEST_BYTES = 32 << 10;
+
+  private static final int HEADROOM_DIVISOR = 8;
   private static final int BY_STREAM = -1;
 
   private final String nodeId;
@@ -87,7 +91,9 @@ public final class PartitionRouter implements RequestRouter {
       int partition, PartitionRequest request) {
     var routed = new RoutedRequest(partition, request);
     if (!routed.reservation.tryReserve(
-        budget, request.getSerializedSize() + REQUEST_OVERHEAD_BYTES)) {
+        budget,
+        request.getSerializedSize() + REQUEST_OVERHEAD_BYTES,
+        computeHeadroomBytes(request))) {
       return CompletableFuture.completedFuture(createOverloadError());
     }
     routed.dispatchRequest();
@@ -134,6 +140,12 @@ public final class PartitionRouter implements RequestRouter {
     due.forEach(RoutedRequest::dispatchRequest);
   }
 
+  private long computeHeadroomBytes(PartitionRequest request) {
+    return request.getSerializedSize() > MAX_SMALL_REQUEST_BYTES
+        ? budget.getLimit() / HEADROOM_DIVISOR
+        : 0;
+  }
+
   private PartitionResponse createOverloadError() {
     return Responses.createError(
         ErrorCode.ERROR_CODE_OVERLOADED,
@@ -150,7 +162,12 @@ public final class PartitionRouter implements RequestRouter {
   private CompletableFuture<byte[]> serveForwardedRequests(String senderId, byte[] bytes) {
     ForwardedRequests batch = Messages.parseMessage(ForwardedRequests.parser(), bytes);
     var reservation = new BudgetReservation("forwarded_request");
-    if (!reservation.tryReserve(budget, bytes.length)) {
+    long headroomBytes =
+        batch.getRequestsList().stream().mapToLong(this::computeHeadroomBytes).max().orElse(0);
+    if (!reservation.tryReserve(
+        budget,
+        bytes.length + (long) REQUEST_OVERHEAD_BYTES * batch.getRequestsCount(),
+        headroomBytes)) {
       return CompletableFuture.completedFuture(
           encodeResponses(Collections.nCopies(batch.getRequestsCount(), createOverloadError())));
     }

@@ -210,14 +210,21 @@ class PartitionRouterTest {
   }
 
   @Test
-  void refusesRequestsPastTheByteLimitUntilOthersFinish() {
+  void refusesLargeRequestsBeforeSmallOnesUntilOthersFinish() {
     leaderId = "local";
     PartitionRequest large = createAppend(0, 10 << 20);
-    for (int count = 0; count < 19; count++) {
+    for (int count = 0; count < 16; count++) {
       assertThat(local.router.routeRequest(large)).isNotDone();
     }
     assertThat(local.router.routeRequest(large).getNow(null).getError().getCode())
         .isEqualTo(ErrorCode.ERROR_CODE_OVERLOADED);
+    PartitionRequest small = createAppend(0, 31 << 10);
+    int smallCount = 0;
+    while (!local.router.routeRequest(small).isDone()) {
+      smallCount++;
+    }
+    // The large ones have left 32 of the 192 MiB.
+    assertThat(smallCount).isBetween(1000, 1024);
     local.answerAll();
     assertThat(local.router.routeRequest(large)).isNotDone();
   }
