@@ -21,7 +21,6 @@ import dev.surety.harness.load.RelayWorkload;
 import dev.surety.harness.load.StreamSet;
 import dev.surety.harness.provider.Behavior;
 import dev.surety.harness.provider.StandardMocks;
-import io.netty.handler.ssl.JdkSslContext;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
@@ -29,13 +28,11 @@ import java.io.InputStreamReader;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.Socket;
-import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
-import javax.net.SocketFactory;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -211,12 +208,7 @@ class ResourceBoundsIT {
 
   /** Returns the status line of the first node's response. */
   private static String requestOnNewConnection(LocalCluster target) throws IOException {
-    URI url = target.getNodeUrl(0);
-    SocketFactory sockets =
-        target.getClient().findTlsContext(url) instanceof JdkSslContext tls
-            ? tls.context().getSocketFactory()
-            : SocketFactory.getDefault();
-    try (Socket socket = sockets.createSocket(url.getHost(), url.getPort())) {
+    try (Socket socket = target.getClient().openSocket(target.getNodeUrl(0))) {
       socket.setSoTimeout((int) TIMEOUT.toMillis());
       String request = "GET /v1/cluster HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer %s\r\n\r\n";
       socket

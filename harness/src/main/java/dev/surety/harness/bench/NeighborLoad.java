@@ -13,7 +13,6 @@ import dev.surety.harness.load.WorkspaceWorkload;
 import dev.surety.harness.provider.Behavior;
 import dev.surety.harness.provider.StandardMocks;
 import dev.surety.harness.provider.StreamFault;
-import io.netty.handler.ssl.JdkSslContext;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.URI;
@@ -22,7 +21,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
-import javax.net.SocketFactory;
 
 /**
  * The load of one {@link Neighbor}. The checker reads the streams whose work can finish, and not
@@ -229,11 +227,7 @@ final class NeighborLoad implements AutoCloseable {
       return;
     }
     try {
-      SocketFactory factory =
-          client.findTlsContext(nodeUrl) instanceof JdkSslContext tls
-              ? tls.context().getSocketFactory()
-              : SocketFactory.getDefault();
-      Socket socket = factory.createSocket(nodeUrl.getHost(), nodeUrl.getPort());
+      Socket socket = client.openSocket(nodeUrl);
       sockets.add(socket);
       socket.getOutputStream().write(head.getBytes(US_ASCII));
       socket.getOutputStream().write(uploadBody, 0, bodyBytes);

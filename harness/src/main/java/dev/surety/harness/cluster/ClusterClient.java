@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
+import java.net.Socket;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.nio.file.Path;
@@ -64,6 +65,13 @@ public final class ClusterClient {
   /** Returns the context for connections to {@code nodeUrl}, or null if they are plaintext. */
   public @Nullable SslContext findTlsContext(URI nodeUrl) {
     return usesTls(nodeUrl) ? tlsContext : null;
+  }
+
+  /** Opens a blocking connection to {@code nodeUrl}, with TLS if its scheme is https. */
+  public Socket openSocket(URI nodeUrl) throws IOException {
+    return socketFactory != null && usesTls(nodeUrl)
+        ? socketFactory.createSocket(nodeUrl.getHost(), nodeUrl.getPort())
+        : new Socket(nodeUrl.getHost(), nodeUrl.getPort());
   }
 
   public List<URI> getNodeUrls() {

@@ -3,7 +3,6 @@ package dev.surety.harness.load;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.surety.harness.cluster.ClusterClient;
-import io.netty.handler.ssl.JdkSslContext;
 import java.io.BufferedInputStream;
 import java.io.EOFException;
 import java.io.IOException;
@@ -27,10 +26,7 @@ final class BlockingConnection implements AutoCloseable {
   private final String headers;
 
   BlockingConnection(ClusterClient client, URI nodeUrl) throws IOException {
-    socket =
-        client.findTlsContext(nodeUrl) instanceof JdkSslContext tls
-            ? tls.context().getSocketFactory().createSocket(nodeUrl.getHost(), nodeUrl.getPort())
-            : new Socket(nodeUrl.getHost(), nodeUrl.getPort());
+    socket = client.openSocket(nodeUrl);
     socket.setSoTimeout(TIMEOUT_MS);
     socket.setTcpNoDelay(true);
     input = new BufferedInputStream(socket.getInputStream(), BUFFER_BYTES);

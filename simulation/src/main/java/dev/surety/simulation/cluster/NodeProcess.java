@@ -1,6 +1,8 @@
 package dev.surety.simulation.cluster;
 
 import dev.surety.core.leader.PartitionSettings;
+import dev.surety.core.memory.NodeMemory;
+import dev.surety.core.memory.PartitionMemory;
 import dev.surety.core.partition.Partition;
 import dev.surety.core.port.Clock;
 import dev.surety.core.port.LocalProcess;
@@ -40,6 +42,7 @@ final class NodeProcess implements Clock {
   final PermitNode permits;
   final SimulatedUploader uploader;
 
+  private final NodeMemory memory = new NodeMemory(Long.MAX_VALUE);
   private final SimulatedCluster cluster;
   private final Timeline timeline;
   private final List<Partition> partitions = new ArrayList<>();
@@ -69,6 +72,7 @@ final class NodeProcess implements Clock {
         new PartitionSettings(
                 Duration.ofMillis(cluster.scenario.dropMarkProbability() > 0 ? 500 : 3_600_000),
                 () -> timeline.drawChance(cluster.scenario.dropMarkProbability()))
+            .withMemory(new PartitionMemory(memory))
             .withBackfillPace(cluster.drawBackfillPace());
     for (int index = 0; index < Scenario.PARTITION_COUNT; index++) {
       var ports =
@@ -105,6 +109,14 @@ final class NodeProcess implements Clock {
 
   List<Partition> getPartitions() {
     return partitions;
+  }
+
+  /** Describes the memory that is reserved, by stage and owner. */
+  List<String> listReservations() {
+    return memory.listStages().stream()
+        .filter(stage -> stage.budget().getUsed() != 0)
+        .map(stage -> stage.name() + ": " + stage.budget().getUsedByOwner())
+        .toList();
   }
 
   boolean isAlive() {

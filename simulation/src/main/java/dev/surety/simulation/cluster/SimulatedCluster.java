@@ -276,7 +276,20 @@ public final class SimulatedCluster {
     }
     SimulatedClients.STREAMS.forEach(
         stream -> finalChecker.checkStream(stream, rebuilds || rerunsEvents));
-    return new Result(timeline.getStepCount(), finalChecker.checkReplicas(), countRecords());
+    var result = new Result(timeline.getStepCount(), finalChecker.checkReplicas(), countRecords());
+    nodes.forEach(this::requireNoLeak);
+    return result;
+  }
+
+  /** A call for a settled obligation can still be in flight. */
+  private void requireNoLeak(SimulatedNode node) {
+    for (long waitedMs = 0; !node.getProcess().listReservations().isEmpty(); waitedMs += 500) {
+      PromiseChecker.require(
+          waitedMs < EVIDENCE_TIMEOUT_MS,
+          "memory was leaked",
+          node.getProcess().listReservations());
+      timeline.runFor(500);
+    }
   }
 
   private void raiseFeatureVersion() {
