@@ -66,7 +66,7 @@ public final class Dispatcher {
   }
 
   public int getBehindHostCount() {
-    return hosts.getHosts().size();
+    return hosts.getHostCount();
   }
 
   public int getParkedHostCount() {
@@ -100,8 +100,7 @@ public final class Dispatcher {
   public void addStatistics(PartitionStatistics.Builder statistics) {
     for (ProcessorQueue queue : hosts.queues) {
       statistics.putProcessors(
-          queue.processorId,
-          ProcessorLag.measureLag(context, queue, hosts.getHosts(), deliveries.getDeliveries()));
+          queue.processorId, ProcessorLag.measureLag(context, queue, deliveries.getDeliveries()));
     }
   }
 

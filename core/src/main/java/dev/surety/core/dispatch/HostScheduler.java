@@ -77,7 +77,7 @@ final class HostScheduler {
       if (recordCount++ >= HostSteps.RECORD_BUDGET) {
         return true;
       }
-      StreamKeys keys = host.createKeys();
+      StreamKeys keys = state.getKeys(host.id.stream());
       Checkpoint checkpoint = findRunnableCheckpoint(host, keys);
       if (checkpoint == null) {
         continue;

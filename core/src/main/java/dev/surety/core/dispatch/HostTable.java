@@ -15,7 +15,6 @@ import dev.surety.protocol.ProcessorFailure;
 import dev.surety.protocol.RecordFailure;
 import dev.surety.protocol.ResetState;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -63,8 +62,8 @@ final class HostTable {
             entry -> addHosts(StreamKeys.parseStream(entry.key())));
   }
 
-  Collection<Host> getHosts() {
-    return hosts.values();
+  int getHostCount() {
+    return hosts.size();
   }
 
   ProcessorQueue getQueue(String processorId) {
@@ -79,12 +78,12 @@ final class HostTable {
 
   /** Takes a host in any state. */
   @Nullable Checkpoint findCheckpoint(Host host) {
-    return state.findCheckpoint(host.createKeys(), host.id.processorId());
+    return state.findCheckpoint(state.getKeys(host.id.stream()), host.id.processorId());
   }
 
   /** Adds the stream's hosts that are behind, and reviews those that are known. */
   void addHosts(String stream) {
-    for (Checkpoint checkpoint : state.getHead(new StreamKeys(stream)).getCheckpointsList()) {
+    for (Checkpoint checkpoint : state.getHead(state.getKeys(stream)).getCheckpointsList()) {
       if (!state.isBehind(checkpoint)) {
         continue;
       }
@@ -96,6 +95,7 @@ final class HostTable {
       } else if (queue.hasCapacity(isBackground(checkpoint))) {
         host = new Host(id, queue);
         hosts.put(id, host);
+        queue.hostCount++;
         enqueueHost(host, checkpoint, /* keepsTurn= */ false);
       } else {
         scanner.requestEarlyPass();
@@ -106,6 +106,7 @@ final class HostTable {
   void removeHost(Host host) {
     host.queue.parkedHosts.endRetries(host);
     hosts.remove(host.id);
+    host.queue.hostCount--;
   }
 
   /** Queues a host behind the others, or removes it if it has caught up. */

@@ -5,7 +5,6 @@ import dev.surety.core.state.StreamKeys;
 import dev.surety.protocol.Checkpoint;
 import dev.surety.protocol.ProcessorStatistics;
 import java.util.Collection;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Measures how far each processor is behind, when statistics are requested. */
@@ -17,23 +16,20 @@ final class ProcessorLag {
 
   /** Both {@code deliveries} and the queue start with the hosts that have waited longest. */
   static ProcessorStatistics measureLag(
-      LeaderContext context,
-      ProcessorQueue queue,
-      Collection<Host> hosts,
-      Collection<PendingDelivery> deliveries) {
-    Predicate<Host> matches = host -> host.queue.equals(queue);
+      LeaderContext context, ProcessorQueue queue, Collection<PendingDelivery> deliveries) {
     long lagMs =
         Stream.concat(
                 queue.streamLiveHosts().filter(host -> !host.isRetrying()).limit(SAMPLE_COUNT),
                 deliveries.stream()
                     .map(delivery -> delivery.host)
-                    .filter(host -> matches.test(host) && !host.background && !host.isRetrying())
+                    .filter(
+                        host -> host.queue.equals(queue) && !host.background && !host.isRetrying())
                     .limit(SAMPLE_COUNT))
             .mapToLong(host -> getLagMs(context, host.id))
             .max()
             .orElse(0);
     return ProcessorStatistics.newBuilder()
-        .setBehindHostCount(hosts.stream().filter(matches).count())
+        .setBehindHostCount(queue.hostCount)
         .setParkedHostCount(queue.parkedHosts.getCount())
         .setLagMs(lagMs)
         .build();

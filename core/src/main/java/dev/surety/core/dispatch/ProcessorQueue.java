@@ -28,6 +28,9 @@ final class ProcessorQueue {
   /** Only the first holds a part of its state. */
   final Deque<Host> loadingHosts = new ArrayDeque<>();
 
+  /** The processor's hosts, in any state. */
+  int hostCount;
+
   /** The background hosts whose state {@link State#occupiesLeader}. */
   int activeBackgroundCount;
 
