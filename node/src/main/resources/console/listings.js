@@ -233,7 +233,9 @@ async function renderFailurePage(pageToken) {
     createLink(createName(stream), 'stream', { name: stream, offset: String(failure.event_offset) }),
     processor,
     String(failure.event_offset),
-    failure.parked ? createBadge('parked', 'bad') : createBadge('retrying', 'warning'),
+    failure.parked
+      ? createBadge(failure.auto_retry ? 'parked, retrying' : 'parked', 'bad')
+      : createBadge('retrying', 'warning'),
     createElement('pre', '', failure.error),
     failure.parked ? createParkedActions(stream, processor, failure) : null,
   ]);

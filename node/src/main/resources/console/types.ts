@@ -153,6 +153,7 @@ export interface Failure {
   reason: string;
   event_offset: number;
   parked: boolean;
+  auto_retry: boolean;
   error: string;
 }
 

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -62,6 +63,9 @@ class BadProcessorIT {
     JsonNode failure = cluster.getFailure("bad");
     assertThat(failure.path("event_offset").asLong()).isEqualTo(1);
     assertThat(failure.path("error").asText()).contains(expectedError);
+    if (!fault.equals("hang")) { // That depends on which workers have a hung call.
+      assertThat(failure.path("auto_retry").asBoolean()).isEqualTo(fault.equals("throw"));
+    }
     assertThat(cluster.getJson("bad", "/events").findValuesAsText("type"))
         .containsOnlyOnce("surety.processor.parked");
     healthyStreams.forEach(stream -> cluster.awaitEffects(stream, ALL_EVENT_IDS));
@@ -82,8 +86,11 @@ class BadProcessorIT {
       cluster.waitUntil(stream, () -> cluster.getFailure(stream).path("parked").asBoolean());
     }
 
+    cluster.setPaused("scripted", true);
     Files.createFile(file);
     cluster.postJson("retried", "/processors/scripted/retry", Map.of("event_offset", 1));
+    assertThat(cluster.getFailure("retried").isObject()).isFalse();
+    cluster.setPaused("scripted", false);
     cluster.postJson("skipped", "/processors/scripted/skip", Map.of("event_offset", 1));
 
     cluster.awaitEffects("retried", ALL_EVENT_IDS);
@@ -91,6 +98,23 @@ class BadProcessorIT {
     assertThat(cluster.getCount("skipped")).isEqualTo(2);
     assertThat(cluster.getJson("skipped", "/events").findValuesAsText("action"))
         .containsExactly("skip");
+  }
+
+  @Test
+  void parkedStreamsContinueWithoutAnOperatorOnceTheirFailureHasPassed() throws IOException {
+    Path file = directory.resolve("required");
+    List<String> streams = IntStream.range(0, 20).mapToObj(index -> "s" + index).toList();
+    for (String stream : streams) {
+      cluster.append(stream, "e", List.of("ok", "require-file", "ok"), file.toString());
+    }
+    for (String stream : streams) {
+      cluster.waitUntil(stream, () -> cluster.getFailure(stream).path("parked").asBoolean());
+      assertThat(cluster.getFailure(stream).path("auto_retry").asBoolean()).isTrue();
+    }
+
+    Files.createFile(file);
+
+    streams.forEach(stream -> cluster.awaitEffects(stream, ALL_EVENT_IDS));
   }
 
   @Test

@@ -102,6 +102,12 @@ final class ProcessorCluster implements AutoCloseable {
         .sendJson("POST", ClusterClient.getStreamPath(stream) + suffix, Json.encode("body", body));
   }
 
+  /** A paused processor retries no parked event, which could overtake an operator's decision. */
+  void setPaused(String processorId, boolean paused) {
+    String path = "/v1/processors/" + processorId + (paused ? "/pause" : "/resume");
+    processes.getClient().sendJson("POST", path, Json.encode("body", Map.of()));
+  }
+
   JsonNode getJson(String stream, String suffix) {
     return processes.getClient().getJson(ClusterClient.getStreamPath(stream) + suffix);
   }

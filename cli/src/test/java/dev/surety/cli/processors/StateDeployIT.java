@@ -50,11 +50,13 @@ class StateDeployIT {
     for (ManagedProcess worker : cluster.processes.getWorkers()) {
       worker.getSpec().setOption("--stable-identity", "invoices:invoice:[number]");
     }
+    cluster.setPaused("invoices", true);
     cluster.deploy(InvoiceProcessor.Plain1.class);
     for (String stream : List.of("updated", "closed")) {
       long offset = cluster.getFailure(stream).path("event_offset").asLong();
       cluster.postJson(stream, "/processors/invoices/retry", Map.of("event_offset", offset));
     }
+    cluster.setPaused("invoices", false);
     waitForState("updated", "/invoice/cents", 200);
     waitForState("closed", "/invoice/number", 2);
 
