@@ -14,7 +14,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -73,30 +72,6 @@ public final class Dispatcher {
     return hosts.queues.stream().mapToInt(queue -> queue.parkedHosts.getCount()).sum();
   }
 
-  /** Returns how many hosts with a new event wait for credit, of processors that have a worker. */
-  public int getReadyHostCount() {
-    int count = 0;
-    for (ProcessorQueue queue : hosts.queues) {
-      count += queue.workers.hasResponsiveSlot() ? queue.getLiveHostCount() : 0;
-    }
-    return count;
-  }
-
-  /**
-   * Returns the longest time for which a processor's next host with a new event has waited for
-   * credit. Time without a responsive worker does not count. It reads no store.
-   */
-  public long getQueueDelayMs() {
-    long nowNs = context.getMonotonicNs();
-    long delayNs = 0;
-    for (ProcessorQueue queue : hosts.queues) {
-      if (queue.workers.hasResponsiveSlot()) {
-        delayNs = Math.max(delayNs, queue.getQueueDelayNs(nowNs));
-      }
-    }
-    return TimeUnit.NANOSECONDS.toMillis(delayNs);
-  }
-
   public void addStatistics(PartitionStatistics.Builder statistics) {
     for (ProcessorQueue queue : hosts.queues) {
       statistics.putProcessors(
@@ -125,11 +100,10 @@ public final class Dispatcher {
   public void addWorker(WorkerLink worker) {
     long nowNs = context.getMonotonicNs();
     for (ProcessorDefinition processor : worker.getHello().getProcessorsList()) {
-      ProcessorQueue queue = hosts.getQueue(processor.getId());
-      if (!queue.workers.hasResponsiveSlot()) {
-        queue.lastUnservedNs = nowNs;
-      }
-      queue.workers.addWorker(worker, processor, connectionCount, nowNs);
+      hosts
+          .getQueue(processor.getId())
+          .workers
+          .addWorker(worker, processor, connectionCount, nowNs);
     }
     connectionCount++;
     selectionConfiguration = null;
@@ -216,9 +190,6 @@ public final class Dispatcher {
   }
 
   private void advanceTime(ProcessorQueue queue, long nowNs) {
-    if (!queue.workers.hasResponsiveSlot()) {
-      queue.lastUnservedNs = nowNs;
-    }
     if (queue.workers.advanceTime(nowNs)) {
       queue.releaseHeldHosts();
       deliveries.reassignSilentDeliveries(queue, connectionCount);

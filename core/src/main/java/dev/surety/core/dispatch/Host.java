@@ -45,9 +45,6 @@ final class Host {
   /** It has only a state to rebuild, and no new event. Changes only while it is unassigned. */
   boolean background;
 
-  /** When it last joined the end of its queue. */
-  long readySinceNs;
-
   final SuspectRange suspects = new SuspectRange();
 
   /** The part of a large state that has been read for the next delivery. */

@@ -251,7 +251,6 @@ final class HostTable {
     if (keepsTurn) {
       queue.addFirstHost(host);
     } else {
-      host.readySinceNs = context.getMonotonicNs();
       queue.addLastHost(host);
     }
   }

@@ -34,9 +34,6 @@ final class ProcessorQueue {
   /** The background hosts whose state {@link State#occupiesLeader}. */
   int activeBackgroundCount;
 
-  /** The last time at which the processor had no responsive worker. */
-  long lastUnservedNs = Long.MIN_VALUE;
-
   private final Deque<Host> liveHosts = new ArrayDeque<>();
   private final SequencedSet<Host> backgroundHosts = new LinkedHashSet<>();
   private final List<Host> deferredHosts = new ArrayList<>();
@@ -53,16 +50,6 @@ final class ProcessorQueue {
 
   boolean hasCapacity(boolean background) {
     return background ? share.hasBackgroundCapacity() : share.hasCapacity();
-  }
-
-  int getLiveHostCount() {
-    return liveHosts.size();
-  }
-
-  /** Returns how long the first live host has waited while the processor had a worker. */
-  long getQueueDelayNs(long nowNs) {
-    Host first = liveHosts.peekFirst();
-    return first == null ? 0 : nowNs - Math.max(first.readySinceNs, lastUnservedNs);
   }
 
   void addFirstHost(Host host) {

@@ -135,12 +135,7 @@ final class WorkerPool {
   }
 
   boolean hasResponsiveSlot() {
-    for (WorkerSlot slot : activeSlots) {
-      if (slot.isResponsive()) {
-        return true;
-      }
-    }
-    return false;
+    return activeSlots.stream().anyMatch(WorkerSlot::isResponsive);
   }
 
   /** Returns the connected definition that gets events once it is registered, or null. */

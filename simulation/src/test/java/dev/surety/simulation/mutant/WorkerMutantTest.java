@@ -33,6 +33,13 @@ class WorkerMutantTest extends MutantTest {
             "host.background = true;",
             Detector.simulate("new event is background work")),
         new Mutant(
+            "UNFINISHED_REBUILD_COUNTS_AS_A_WRITER",
+            "core.processor.StateRebuilds",
+            "&& previous.getRebuildingBuildId() == 0) {",
+            ") {",
+            Detector.runTest(
+                "core.AbandonedRebuildTest#discardingWhatOnlyAnUnfinishedRebuildHasStoredParksNoLaterVersion")),
+        new Mutant(
             "SERIAL_EVENT_IS_BLAMED",
             "core.dispatch.PendingDelivery",
             "started && level == SuspectRange.Level.EXCLUSIVE",

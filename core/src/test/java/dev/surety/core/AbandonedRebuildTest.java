@@ -1,0 +1,30 @@
+package dev.surety.core;
+
+import static dev.surety.protocol.FailureReason.FAILURE_REASON_HIGHER_STATE_VERSION;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class AbandonedRebuildTest extends BuildTestBase {
+  @Test
+  void discardingWhatOnlyAnUnfinishedRebuildHasStoredParksNoLaterVersion() {
+    Worker first = new Worker(1, 1, 1, createCounter(1));
+    first.definition = first.definition.toBuilder().addEventTypes("other").build();
+    deployWorker(first);
+    processEvents("usage1", "usage2", "usage3");
+    Worker second = deployWorker(new Worker(2, 2, 2, createCounter(2)), /* runsWorker= */ false);
+    second.answerDelivery();
+    assertThat(second.replayedOffsets).containsExactly(0L);
+    deployWorker(first);
+    fixture.append(STREAM, PartitionFixture.createEvent("other1", "other"));
+    runWorkers();
+    assertStreamIsParked(FAILURE_REASON_HIGHER_STATE_VERSION);
+    assertThat(decideFailure(/* skips= */ false)).isEmpty();
+    runWorkers();
+
+    deployWorker(new Worker(3, 1, 3, createCounter(3)));
+    processEvents("usage4");
+
+    assertStreamIsProcessed();
+  }
+}
