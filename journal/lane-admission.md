@@ -1,5 +1,7 @@
 # Which lanes a full lane table admits
 
+[The lane index](lane-index.md) has replaced this design.
+
 A leader tracks 200,000 lanes of a provider, and 50,000 more of small streams. The rest wait in the index for a rescan. The maintainer
 review noted that lanes which never drain, such as those of one misconfigured account, can fill both. `BacklogTest` reproduced it: behind
 260,000 waiting lanes of one account, another account's lane never asked for a permit.

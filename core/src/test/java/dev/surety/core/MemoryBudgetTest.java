@@ -64,6 +64,21 @@ class MemoryBudgetTest {
   }
 
   @Test
+  void streamWithSlowCallsLeavesMemoryForTheCallOfAnother() {
+    fixture.processor = event -> List.of(PartitionFixture.createObligation(event.getId()).build());
+    fixture.stallsCall = call -> true;
+    for (int index = 0; index < 100; index++) {
+      fixture.append("s", PartitionFixture.createEvent("target-" + index, "t"));
+    }
+    int slowCount = fixture.calls.size();
+    assertThat(slowCount).isBetween(55, 62); // 4 MiB hold 63 calls.
+
+    fixture.append("other", PartitionFixture.createEvent("target", "t"));
+
+    assertThat(fixture.calls).hasSize(slowCount + 1);
+  }
+
+  @Test
   void countsTheObjectsOfACommitWithManySmallOutputs() {
     fixture.workerResponds = false;
     fixture.append("s", PartitionFixture.createEvent("a", "x"));

@@ -27,6 +27,7 @@ public final class IndexScanner<T extends MessageLite> {
   private @Nullable Key nextKey;
   private WakeQueue.@Nullable Wake nextPass;
   private boolean earlyPassRequested;
+  private boolean isStopped;
   private boolean firstPassComplete;
   private long firstPassReadCount;
   private long pageCount;
@@ -65,6 +66,10 @@ public final class IndexScanner<T extends MessageLite> {
     passListener = listener;
   }
 
+  public void stop() {
+    isStopped = true;
+  }
+
   public boolean isFirstPassComplete() {
     return firstPassComplete;
   }
@@ -81,6 +86,9 @@ public final class IndexScanner<T extends MessageLite> {
   }
 
   private void scanPage() {
+    if (isStopped) {
+      return;
+    }
     long readCountBefore = context.state().getBaseReadCount();
     BufferedStore.Page<T> page =
         context.state().scan(table.createKey(), nextKey, PAGE_SIZE, parser);

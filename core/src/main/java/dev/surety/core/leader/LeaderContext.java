@@ -43,7 +43,8 @@ public record LeaderContext(
    * Whether several rescans precede {@code timeMs}, so that work due then need not be in memory.
    */
   public boolean isBeyondHorizon(long timeMs) {
-    return timeMs - HORIZON_RESCAN_COUNT * settings.rescanInterval().toMillis() > getWallMs();
+    return timeMs > 0
+        && timeMs - HORIZON_RESCAN_COUNT * settings.rescanInterval().toMillis() > getWallMs();
   }
 
   public WakeQueue.Wake scheduleAfter(long delayMs, Runnable action) {

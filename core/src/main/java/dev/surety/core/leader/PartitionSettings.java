@@ -12,6 +12,7 @@ import java.util.function.BooleanSupplier;
  * @param flushInterval how long changes wait in the write-back buffer, unless it fills first
  * @param dropMark asked for each notification from the state machine; true loses it
  * @param memory shared by all partitions of the node
+ * @param maxLaneCount the capacity of a leader's lane cache, if the node's budget allows it
  * @param minFeatureVersion below which a leader serves nothing; tests lower it to write old data
  */
 public record PartitionSettings(
@@ -20,11 +21,14 @@ public record PartitionSettings(
     BooleanSupplier dropMark,
     PartitionMemory memory,
     BackfillPace backfillPace,
+    int maxLaneCount,
     int minFeatureVersion) {
   /** After a deploy that affects idle streams, {@code pageSize} of them are woken at a time. */
   public record BackfillPace(int pageSize, Duration pageInterval) {
     public static final BackfillPace DEFAULT = new BackfillPace(100, Duration.ofMillis(50));
   }
+
+  public static final int DEFAULT_MAX_LANE_COUNT = 65_536;
 
   public static final PartitionSettings DEFAULT =
       new PartitionSettings(Duration.ofSeconds(30), () -> false);
@@ -41,21 +45,33 @@ public record PartitionSettings(
         dropMark,
         PartitionMemory.createUnlimited(),
         BackfillPace.DEFAULT,
+        DEFAULT_MAX_LANE_COUNT,
         FeatureVersions.OLDEST_SERVED);
   }
 
   public PartitionSettings withMemory(PartitionMemory newMemory) {
     return new PartitionSettings(
-        rescanInterval, flushInterval, dropMark, newMemory, backfillPace, minFeatureVersion);
+        rescanInterval,
+        flushInterval,
+        dropMark,
+        newMemory,
+        backfillPace,
+        maxLaneCount,
+        minFeatureVersion);
   }
 
   public PartitionSettings withBackfillPace(BackfillPace pace) {
     return new PartitionSettings(
-        rescanInterval, flushInterval, dropMark, memory, pace, minFeatureVersion);
+        rescanInterval, flushInterval, dropMark, memory, pace, maxLaneCount, minFeatureVersion);
+  }
+
+  public PartitionSettings withMaxLaneCount(int count) {
+    return new PartitionSettings(
+        rescanInterval, flushInterval, dropMark, memory, backfillPace, count, minFeatureVersion);
   }
 
   public PartitionSettings withMinFeatureVersion(int version) {
     return new PartitionSettings(
-        rescanInterval, flushInterval, dropMark, memory, backfillPace, version);
+        rescanInterval, flushInterval, dropMark, memory, backfillPace, maxLaneCount, version);
   }
 }

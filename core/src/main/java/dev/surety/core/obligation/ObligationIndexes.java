@@ -124,7 +124,7 @@ public final class ObligationIndexes {
         stream.keys.createKey(Table.OPEN_OBLIGATIONS, offset), OpenObligation.parser());
   }
 
-  private static Key createDeadlineKey(StreamKeys keys, long offset, OpenObligation obligation) {
+  public static Key createDeadlineKey(StreamKeys keys, long offset, OpenObligation obligation) {
     return Table.DEADLINES.createKey(
         obligation.getExpiresAtMs(), keys.createKey(Table.OPEN_OBLIGATIONS, offset).getBytes());
   }

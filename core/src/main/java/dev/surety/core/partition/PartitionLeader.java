@@ -67,8 +67,7 @@ final class PartitionLeader implements StateObserver {
           nowNs,
           Math.min(nowNs + MILLISECONDS.toNanos(MAX_WALL_WAIT_MS), context.wakes().getNextDueNs()));
     }
-    long nextMs =
-        Math.min(reconciler.withdrawOverdueObligations(nowMs), timers.fireDueTimers(nowMs));
+    long nextMs = Math.min(reconciler.getFinder().runPending(nowMs), timers.fireDueTimers(nowMs));
     backfill.advanceBackfill();
     unconfirmedTimers.followRecoveries();
     boolean unfinished = reconciler.reconcileLanes();
@@ -93,7 +92,7 @@ final class PartitionLeader implements StateObserver {
     wallOffsetMs = Math.min(wallOffsetMs, offsetMs);
     if (offsetMs - wallOffsetMs > MAX_WALL_WAIT_MS) {
       wallOffsetMs = offsetMs;
-      reconciler.getScanner().requestEarlyPass();
+      reconciler.getFinder().startRescan();
     }
   }
 
@@ -118,7 +117,7 @@ final class PartitionLeader implements StateObserver {
   @Override
   public void onObligationChanged(String stream, long offset, OpenObligation obligation) {
     if (keepsMark()) {
-      reconciler.markObligation(stream, offset, obligation);
+      reconciler.getFinder().markObligation(stream, offset, obligation);
     }
   }
 
@@ -126,7 +125,7 @@ final class PartitionLeader implements StateObserver {
   public void onObligationSettled(String stream, long offset, OpenObligation obligation) {
     appends.recordOutcome(stream, obligation);
     if (keepsMark()) {
-      reconciler.markSettled(stream, offset, obligation);
+      reconciler.getFinder().markSettled(stream, obligation);
     }
   }
 

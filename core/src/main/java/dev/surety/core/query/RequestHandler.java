@@ -276,7 +276,7 @@ public final class RequestHandler {
 
   private PartitionResponse getStatistics() {
     var behindScanner = dispatcher.getScanner();
-    var openScanner = reconciler.getScanner();
+    var finder = reconciler.getFinder();
     PartitionStatistics.Builder statistics =
         PartitionStatistics.newBuilder()
             .setBehindHostCount(dispatcher.getBehindHostCount())
@@ -286,10 +286,10 @@ public final class RequestHandler {
             .setUnconfirmedTimerCount(unconfirmedTimers.getCount())
             .setRecovered(
                 behindScanner.isFirstPassComplete()
-                    && openScanner.isFirstPassComplete()
+                    && finder.isRecovered()
                     && unconfirmedTimers.isCounted())
             .setRecoveryReadCount(
-                behindScanner.getFirstPassReadCount() + openScanner.getFirstPassReadCount());
+                behindScanner.getFirstPassReadCount() + finder.getRecoveryReadCount());
     dispatcher.addStatistics(statistics);
     state
         .getProviderCounts()

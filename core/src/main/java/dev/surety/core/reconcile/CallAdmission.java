@@ -2,7 +2,10 @@ package dev.surety.core.reconcile;
 
 import dev.surety.core.leader.LeaderContext;
 import dev.surety.core.port.Permit;
+import dev.surety.core.share.FairShare;
+import dev.surety.core.share.StreamShares;
 import dev.surety.core.state.StreamKeys;
+import dev.surety.protocol.BudgetReservation;
 import dev.surety.protocol.Evidence;
 import dev.surety.protocol.ObligationRequest;
 import dev.surety.protocol.ResourceBudget;
@@ -29,14 +32,22 @@ final class CallAdmission {
   /** Large calls leave the budget divided by this to the small ones. */
   private static final int HEADROOM_DIVISOR = 4;
 
-  private record QueueId(String provider, long headroomBytes) {}
+  private record QueueId(String provider, boolean isLarge) {}
+
+  private record WaitingCall(Lane lane, long costBytes) {}
+
+  /** A lane's position in a queue. */
+  record Wait(FairShare<String, WaitingCall> queue, FairShare.Item<String, WaitingCall> item) {}
 
   private final LeaderContext context;
   private final Consumer<Lane> markLane;
   private final ResourceBudget budget;
 
-  /** The waiting lanes, with the cost of each one's call. The queues take turns. */
-  private final SequencedMap<QueueId, SequencedMap<Lane, Long>> queues = new LinkedHashMap<>();
+  private final StreamShares streamShares = new StreamShares();
+
+  /** The queues take turns, and so do the streams in each. */
+  private final SequencedMap<QueueId, FairShare<String, WaitingCall>> queues =
+      new LinkedHashMap<>();
 
   private long readBytes;
 
@@ -63,14 +74,14 @@ final class CallAdmission {
     }
     ObligationRequest request = record.getObligationRecorded().getRequest();
     readBytes += request.getPayloadJson().size();
-    return reserveMemory(lane, new AdmittedPermit(permit, request, offset, record));
+    return reserveMemory(new AdmittedPermit(lane, permit, request, offset, record));
   }
 
   /** The same for an obligation that is not recorded yet. */
   @Nullable Permit admitCall(Lane lane, ObligationRequest request, @Nullable Permit permit) {
     return permit == null
         ? null
-        : reserveMemory(lane, new AdmittedPermit(permit, request, -1, null));
+        : reserveMemory(new AdmittedPermit(lane, permit, request, -1, null));
   }
 
   /** Returns the record that a call is made for, and corrects the reservation of its permit. */
@@ -82,7 +93,8 @@ final class CallAdmission {
     StreamRecord record = context.state().getRecord(keys, offset);
     long costBytes = computeCostBytes(record.getObligationRecorded().getRequest());
     if (costBytes != admitted.costBytes) {
-      budget.forceReserve(costBytes - admitted.costBytes);
+      admitted.reservation.forceReserve(budget, costBytes - admitted.costBytes);
+      streamShares.addAmount(keys.getStream(), costBytes - admitted.costBytes);
       admitted.costBytes = costBytes;
     }
     return record;
@@ -93,44 +105,60 @@ final class CallAdmission {
     return readBytes;
   }
 
-  boolean isWaiting(Lane lane) {
-    return queues.values().stream().anyMatch(queue -> queue.containsKey(lane));
+  /** Ends the lane's wait for memory, if it has one. */
+  void removeLane(Lane lane) {
+    if (lane.memoryWait != null) {
+      lane.memoryWait.queue().remove(lane.memoryWait.item());
+      lane.memoryWait = null;
+    }
   }
 
-  private @Nullable Permit reserveMemory(Lane lane, AdmittedPermit admitted) {
-    long headroomBytes =
-        admitted.costBytes > 2 * OVERHEAD_BYTES ? budget.getLimit() / HEADROOM_DIVISOR : 0;
-    if (budget.tryReserve(admitted.costBytes, headroomBytes)) {
+  private @Nullable Permit reserveMemory(AdmittedPermit admitted) {
+    Lane lane = admitted.lane;
+    long costBytes = admitted.costBytes;
+    if (isWithinShare(lane, costBytes)
+        && admitted.reservation.tryReserve(budget, costBytes, getHeadroomBytes(costBytes))) {
+      streamShares.addAmount(lane.id.stream(), costBytes);
       return admitted;
     }
     admitted.permit.cancel();
     if (queues.isEmpty()) {
       context.scheduleAfter(ResourceBudget.RETRY_INTERVAL_MS, this::markWaitingLanes);
     }
-    queues
-        .computeIfAbsent(
-            new QueueId(lane.id.provider(), headroomBytes), unused -> new LinkedHashMap<>())
-        .put(lane, admitted.costBytes);
+    removeLane(lane);
+    enqueueCall(new WaitingCall(lane, costBytes));
     return null;
+  }
+
+  private void enqueueCall(WaitingCall call) {
+    Lane lane = call.lane();
+    FairShare<String, WaitingCall> queue =
+        queues.computeIfAbsent(
+            new QueueId(lane.id.provider(), isLarge(call.costBytes())),
+            unused -> new FairShare<>());
+    lane.memoryWait = new Wait(queue, queue.add(lane.id.stream(), call, 1));
   }
 
   /** Polls, because the calls of other partitions release the budget too. */
   private void markWaitingLanes() {
     long markedBytes = 0;
     Deque<QueueId> candidates = new ArrayDeque<>(queues.keySet());
-    while (!candidates.isEmpty()) {
+    while (!candidates.isEmpty() && markedBytes < budget.getLimit()) {
       QueueId id = candidates.removeFirst();
-      SequencedMap<Lane, Long> queue = Objects.requireNonNull(queues.get(id));
-      long costBytes = queue.firstEntry().getValue();
-      if (budget.hasCapacity(costBytes + id.headroomBytes() + markedBytes)
-          && markedBytes < budget.getLimit()) {
-        markedBytes += costBytes;
-        markLane.accept(queue.pollFirstEntry().getKey());
+      FairShare<String, WaitingCall> queue = Objects.requireNonNull(queues.get(id));
+      WaitingCall call = queue.poll(1);
+      if (call == null) {
         queues.remove(id);
-        if (!queue.isEmpty()) {
-          queues.put(id, queue);
-          candidates.addLast(id);
-        }
+      } else if (isWithinShare(call.lane(), call.costBytes() + markedBytes)
+          && budget.hasCapacity(
+              call.costBytes() + getHeadroomBytes(call.costBytes()) + markedBytes)) {
+        markedBytes += call.costBytes();
+        call.lane().memoryWait = null;
+        markLane.accept(call.lane());
+        queues.putLast(id, queue);
+        candidates.addLast(id);
+      } else {
+        enqueueCall(call);
       }
     }
     if (!queues.isEmpty()) {
@@ -138,18 +166,39 @@ final class CallAdmission {
     }
   }
 
+  private boolean isWithinShare(Lane lane, long costBytes) {
+    long remainingBytes =
+        Math.min(budget.getLimit() - budget.getUsed(), Long.MAX_VALUE >> 8) - costBytes;
+    return streamShares.admitsStream(lane.id.stream(), remainingBytes);
+  }
+
+  private long getHeadroomBytes(long costBytes) {
+    return isLarge(costBytes) ? budget.getLimit() / HEADROOM_DIVISOR : 0;
+  }
+
+  private static boolean isLarge(long costBytes) {
+    return costBytes > 2 * OVERHEAD_BYTES;
+  }
+
   static long computeCostBytes(ObligationRequest request) {
     return OVERHEAD_BYTES + (long) BYTES_PER_PAYLOAD_BYTE * request.getPayloadJson().size();
   }
 
   private final class AdmittedPermit implements Permit {
+    final BudgetReservation reservation = new BudgetReservation("call");
+    final Lane lane;
     final Permit permit;
     final long offset;
     final @Nullable StreamRecord record;
     long costBytes;
 
     AdmittedPermit(
-        Permit permit, ObligationRequest request, long offset, @Nullable StreamRecord record) {
+        Lane lane,
+        Permit permit,
+        ObligationRequest request,
+        long offset,
+        @Nullable StreamRecord record) {
+      this.lane = lane;
       this.permit = permit;
       this.offset = offset;
       this.record = record;
@@ -168,16 +217,20 @@ final class CallAdmission {
 
     @Override
     public void cancel() {
-      budget.release(costBytes);
-      costBytes = 0;
+      releaseMemory();
       permit.cancel();
     }
 
     @Override
     public void complete(Evidence evidence) {
-      budget.release(costBytes);
-      costBytes = 0;
+      releaseMemory();
       permit.complete(evidence);
+    }
+
+    private void releaseMemory() {
+      reservation.close();
+      streamShares.removeAmount(lane.id.stream(), costBytes);
+      costBytes = 0;
     }
   }
 }

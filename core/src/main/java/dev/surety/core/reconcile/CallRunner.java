@@ -72,7 +72,7 @@ final class CallRunner {
 
   private final LeaderContext context;
   private final PartitionState state;
-  private final LaneTable lanes;
+  private final LaneCache lanes;
   private final Sender sender;
   private final EvidenceOutbox outbox;
   private final RefusalPoller refusalPoller;
@@ -80,7 +80,7 @@ final class CallRunner {
   private int forwardingCount;
   private boolean closed;
 
-  CallRunner(LeaderContext context, LaneTable lanes, EvidenceOutbox outbox) {
+  CallRunner(LeaderContext context, LaneCache lanes, EvidenceOutbox outbox) {
     this.outbox = outbox;
     this.context = context;
     this.state = context.state();

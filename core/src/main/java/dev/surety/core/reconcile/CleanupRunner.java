@@ -11,6 +11,7 @@ import dev.surety.core.port.ProviderCall;
 import dev.surety.core.state.StreamKeys;
 import dev.surety.core.state.Table;
 import dev.surety.core.store.BufferedStore;
+import dev.surety.protocol.BudgetReservation;
 import dev.surety.protocol.CallKind;
 import dev.surety.protocol.Command;
 import dev.surety.protocol.Evidence;
@@ -180,7 +181,8 @@ public final class CleanupRunner {
     }
     ResourceBudget budget = context.settings().memory().calls;
     long costBytes = CallAdmission.computeCostBytes(call.obligation().getRequest());
-    if (!budget.tryReserve(costBytes, /* headroom= */ budget.getLimit() / 2)) {
+    var reservation = new BudgetReservation("cleanup");
+    if (!reservation.tryReserve(budget, costBytes, /* headroom= */ budget.getLimit() / 2)) {
       permit.cancel();
       context.scheduleAfter(
           context.ports().random().nextLong(MAX_MEMORY_RETRY_MS),
@@ -193,7 +195,7 @@ public final class CleanupRunner {
         .startCall(
             call,
             reply -> {
-              budget.release(costBytes);
+              reservation.close();
               boolean outdated =
                   context.areSettingsOutdated(
                       obligation, call.provider(), call.credentialFingerprint());

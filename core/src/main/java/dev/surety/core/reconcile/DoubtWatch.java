@@ -39,12 +39,9 @@ final class DoubtWatch {
 
   /** Returns when the doubt will have been watched for long enough. */
   long watchDoubt(
-      String stream,
-      HeadProgress progress,
-      OpenObligation obligation,
-      ProviderDefinition provider) {
+      Lane lane, HeadProgress progress, OpenObligation obligation, ProviderDefinition provider) {
     if (!progress.timeCommitScheduled) {
-      scheduleCommit(stream, progress);
+      scheduleCommit(lane, progress);
     }
     return progress.getDoubtWatchStartNs(
             obligation, getWatchStartMs(obligation), context.getMonotonicNs())
@@ -52,18 +49,18 @@ final class DoubtWatch {
   }
 
   /** A term loses at most its last third, and a stable leader writes nothing for a short doubt. */
-  private void scheduleCommit(String stream, HeadProgress progress) {
+  private void scheduleCommit(Lane lane, HeadProgress progress) {
     long termAgeMs = NANOSECONDS.toMillis(context.getMonotonicNs() - termStartNs);
     progress.timeCommitScheduled = true;
     context.scheduleAfter(
         Math.clamp(termAgeMs / 2, MIN_COMMIT_INTERVAL_MS, MAX_COMMIT_INTERVAL_MS),
-        () -> commitElapsedTime(stream, progress));
+        () -> commitElapsedTime(lane, progress));
   }
 
-  private void commitElapsedTime(String stream, HeadProgress progress) {
+  private void commitElapsedTime(Lane lane, HeadProgress progress) {
     progress.timeCommitScheduled = false;
     OpenObligation obligation =
-        context.state().findOpenObligation(new StreamKeys(stream), progress.offset);
+        context.state().findOpenObligation(new StreamKeys(lane.id.stream()), progress.offset);
     if (obligation == null || !EffectRules.isInDoubt(obligation)) {
       return;
     }
@@ -87,9 +84,13 @@ final class DoubtWatch {
                       nowNs - progress.getDoubtWatchStartNs(obligation, watchStartMs, nowNs)));
       context
           .batcher()
-          .submit(Command.newBuilder().setStream(stream).setRecordProgress(command), result -> {});
+          .submit(
+              Command.newBuilder().setStream(lane.id.stream()).setRecordProgress(command),
+              result -> {});
     }
-    scheduleCommit(stream, progress);
+    if (!lane.isRemoved) {
+      scheduleCommit(lane, progress);
+    }
   }
 
   private long getWatchStartMs(OpenObligation obligation) {

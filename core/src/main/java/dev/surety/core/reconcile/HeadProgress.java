@@ -226,9 +226,9 @@ final class HeadProgress {
     jitter = 1 + randomFraction / 4;
   }
 
-  /** Whether {@code step} only repeats a call that made no progress. A first abort never does. */
-  boolean isRepetition(Step step) {
-    return retryCount > 0 && (step != Step.ABORT || abortTried);
+  /** Whether the last call made no progress. */
+  boolean isBackingOff() {
+    return retryCount > 0;
   }
 
   /** Returns when backoff allows {@code step}. */

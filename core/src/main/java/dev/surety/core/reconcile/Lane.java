@@ -1,16 +1,20 @@
 package dev.surety.core.reconcile;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import dev.surety.core.leader.WakeQueue;
 import dev.surety.core.port.PermitRequest;
 import dev.surety.core.port.PermitSource;
-import dev.surety.protocol.WaitReason;
+import dev.surety.core.share.FairShare;
+import dev.surety.core.state.LaneHead;
 import org.jspecify.annotations.Nullable;
 
 /** What a leader is doing about one lane. None of it is needed for safety after the term ends. */
 final class Lane {
   record Id(String stream, String provider, String target) {
     /**
-     * A lane counts once more against the table's limit for each time its names have this length.
+     * A lane counts once more against the cache's capacity for each time its names have this
+     * length.
      */
     private static final int NAME_LENGTH_PER_LANE = 256;
 
@@ -18,6 +22,12 @@ final class Lane {
       return 1 + (stream.length() + target.length()) / NAME_LENGTH_PER_LANE;
     }
   }
+
+  /** An evicted lane loses its backoff, so this bounds the rate of the calls that evictions add. */
+  private static final long MIN_CACHED_NS = SECONDS.toNanos(15);
+
+  /** A lane that has had no reply loses its position in a queue, and a doubt its clocks. */
+  private static final long MIN_WAITING_CACHED_NS = SECONDS.toNanos(60);
 
   /** A queued permit request. A grant for any other instance is out of date. */
   static final class PermitWait {
@@ -33,10 +43,18 @@ final class Lane {
 
   final Id id;
   final ProviderLanes group;
-  final long trackedSinceNs;
+  private final long loadedNs;
 
-  /** The account of the lane's head. */
-  String account;
+  /** The lane's entry in the index, unless a mark was lost. */
+  LaneHead head;
+
+  /** When the head was recorded, or its not-before time if that is later. */
+  long dueAtMs = Long.MAX_VALUE;
+
+  /** The last rescan that has read the lane's entry, or 0. */
+  int rescanNumber;
+
+  boolean isRemoved;
 
   /** Commands and calls that are under way. The lane is looked at again after the last one. */
   int pendingCount;
@@ -44,8 +62,8 @@ final class Lane {
   /** The only thing under way is the outcome of the lane's last obligation. */
   boolean emptying;
 
-  /** Set if the lane is in the shared part of the table. */
-  LaneShares.@Nullable Share share;
+  /** Set while the cache is divided into shares. */
+  @Nullable CacheShare share;
 
   /** Set while the lane waits for the breaker of its stream. */
   StreamBreakers.@Nullable Breaker breaker;
@@ -56,9 +74,6 @@ final class Lane {
   /** Its last call was a first send as a probe. If that left a doubt, one more call may pass. */
   boolean hasSentProbe;
 
-  /** The lane counts against its provider's poll reserve, and not against the table's limit. */
-  boolean isInPollReserve;
-
   boolean awaitsArchive;
 
   /** Grows with each cycle that a commit dominated. See {@link LaneCycles}. */
@@ -68,7 +83,13 @@ final class Lane {
   int reservedCount;
 
   long reservedNs;
-  boolean marked;
+
+  /** Set while the lane is in the queue of marked lanes. */
+  FairShare.@Nullable Item<String, Lane> mark;
+
+  /** Set while the lane waits for the memory of a call. */
+  CallAdmission.@Nullable Wait memoryWait;
+
   @Nullable PermitWait permitWait;
   WakeQueue.@Nullable Wake wake;
   @Nullable HeadProgress progress;
@@ -78,11 +99,11 @@ final class Lane {
   private boolean outdatedSettings;
   private boolean unanswered;
 
-  Lane(Id id, ProviderLanes group, String account, long trackedSinceNs) {
-    this.account = account;
-    this.trackedSinceNs = trackedSinceNs;
-    this.id = id;
+  Lane(LaneHead head, ProviderLanes group, long loadedNs) {
+    this.head = head;
     this.group = group;
+    this.loadedNs = loadedNs;
+    id = new Id(head.stream(), group.provider, head.target());
   }
 
   /** A head that has settled gets an instance that is not kept, for a reply that is late. */
@@ -109,25 +130,22 @@ final class Lane {
     this.outdatedSettings = outdatedSettings;
   }
 
-  /** Whether forgetting the lane loses at most its backoff and its position in a queue. */
+  /** Whether neither an operation nor an operator's resolution depends on the lane. */
   boolean isEvictable() {
     return pendingCount == 0
-        && !inDoubt
         && (progress == null
             || (!progress.awaitsDenial
                 && progress.resolutionCount == 0
                 && progress.resolutionHoldEndNs == Long.MIN_VALUE));
   }
 
-  LaneRotation getRotation() {
-    return isInPollReserve ? group.pollRotation : group.rotation;
-  }
-
-  /** Whether an operator's pause withholds the permit that the lane waits for. */
-  boolean isPaused() {
-    return permitWait != null
-        && permitWait.ticket != null
-        && permitWait.ticket.getWaitReason() == WaitReason.WAIT_REASON_PAUSED;
+  /** Whether the lane has been cached for so long that any uncached one may replace it. */
+  boolean isExpired(long nowNs) {
+    boolean isShortLived = !inDoubt && progress != null && progress.isBackingOff();
+    return nowNs - loadedNs >= (isShortLived ? MIN_CACHED_NS : MIN_WAITING_CACHED_NS)
+        && mark == null
+        && !awaitsArchive
+        && isEvictable();
   }
 
   boolean isUnanswered() {

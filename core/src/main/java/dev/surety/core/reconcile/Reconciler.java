@@ -3,17 +3,14 @@ package dev.surety.core.reconcile;
 import dev.surety.core.effect.EffectRules;
 import dev.surety.core.effect.ReplyDeclarations;
 import dev.surety.core.effect.Step;
-import dev.surety.core.leader.IndexScanner;
 import dev.surety.core.leader.LeaderContext;
 import dev.surety.core.port.Permit;
 import dev.surety.core.port.PermitRequest;
 import dev.surety.core.port.ProviderGateway;
 import dev.surety.core.reconcile.StepPlanner.Decision;
+import dev.surety.core.state.LaneHead;
 import dev.surety.core.state.PartitionState;
 import dev.surety.core.state.StreamKeys;
-import dev.surety.core.state.Table;
-import dev.surety.core.store.BufferedStore;
-import dev.surety.core.store.Key;
 import dev.surety.protocol.CallKind;
 import dev.surety.protocol.Command;
 import dev.surety.protocol.EventOutput;
@@ -41,80 +38,35 @@ public final class Reconciler {
   /** The same for the payloads that it reads. */
   private static final int PAYLOAD_BUDGET_BYTES = 8 << 20;
 
-  /** Serves the requests that have waited for the election before a backlog of obligations. */
-  private static final long TAKEOVER_PAGE_INTERVAL_MS = 50;
-
   private final LeaderContext context;
   private final PartitionState state;
-  private final LaneTable lanes;
+  private final LaneCache lanes;
   private final CallAdmission admission;
   private final CallRunner calls;
   private final ResolutionGate resolutions;
   private final StepPlanner planner;
   private final SendReserver reserver;
-  private final DeadlineQueue deadlines;
-  private final ReindexRunner reindexer;
-  private final OldestObligations oldest = new OldestObligations();
-  private final IndexScanner<OpenObligation> scanner;
+  private final WorkFinder finder;
 
   public Reconciler(LeaderContext context, EvidenceOutbox outbox) {
     this.context = context;
     state = context.state();
-    lanes = new LaneTable(context, () -> getScanner().requestEarlyPass());
+    finder = new WorkFinder(context);
+    lanes = finder.lanes;
     admission = lanes.admission;
     calls = new CallRunner(context, lanes, outbox);
     var lapseClock = new LapseClock(context.ports().clock(), context.ports().peers(), state);
     resolutions = new ResolutionGate(context, lanes, lapseClock);
     planner = new StepPlanner(context, lapseClock);
     reserver = new SendReserver(context, lanes, this::spendPermit);
-    deadlines = new DeadlineQueue(context);
-    reindexer = new ReindexRunner(context);
-    scanner =
-        new IndexScanner<>(
-            context,
-            Table.OPEN_OBLIGATIONS,
-            OpenObligation.parser(),
-            TAKEOVER_PAGE_INTERVAL_MS,
-            this::rescanObligation);
-    scanner.setPassListener(
-        () -> {
-          oldest.finishPass();
-          lanes.finishRescan();
-        });
   }
 
-  public IndexScanner<?> getScanner() {
-    return scanner;
+  public WorkFinder getFinder() {
+    return finder;
   }
 
   public ResolutionGate getResolutionGate() {
     return resolutions;
-  }
-
-  public void markObligation(String stream, long offset, OpenObligation obligation) {
-    markObligation(stream, offset, obligation, /* rescanKey= */ null);
-  }
-
-  private void markObligation(
-      String stream, long offset, OpenObligation obligation, @Nullable Key rescanKey) {
-    deadlines.addDeadline(stream, offset, obligation);
-    if (!obligation.hasPreviousOffset() && !isScheduledBeyondHorizon(obligation)) {
-      Lane lane = lanes.trackHead(stream, obligation, /* isNew= */ rescanKey == null);
-      if (lane == null && rescanKey != null) {
-        lane = lanes.trackByRotation(rescanKey, stream, obligation);
-      }
-      if (lane != null) {
-        lanes.markLane(lane);
-      }
-    }
-  }
-
-  public void markSettled(String stream, long offset, OpenObligation obligation) {
-    deadlines.removeDeadline(stream, offset, obligation);
-    Lane lane = lanes.findLane(stream, obligation.getProvider(), obligation.getTarget());
-    if (lane != null && !obligation.hasPreviousOffset()) {
-      lanes.markLane(lane);
-    }
   }
 
   /** Lets first attempts share an entry with the commit that records their obligations. */
@@ -134,7 +86,7 @@ public final class Reconciler {
             && !provider.getContract().getPrepare()
             && request.getNotBeforeMs() == 0
             && (existing == null || existing.emptying)) {
-          startFirstAttempt(stream, request);
+          startFirstAttempt(stream, request, existing);
         }
       }
     }
@@ -142,7 +94,6 @@ public final class Reconciler {
 
   /** Looks at marked lanes. Returns whether it stopped only to give other work a turn. */
   public boolean reconcileLanes() {
-    reindexer.proposeNextPage();
     if (!context.barrier().allowsCalls()) {
       return false;
     }
@@ -155,11 +106,6 @@ public final class Reconciler {
       reconcileLane(lane, null);
     }
     return true;
-  }
-
-  /** Returns the wall time at which there is more to do. */
-  public long withdrawOverdueObligations(long nowMs) {
-    return deadlines.submitDueReviews(nowMs);
   }
 
   public WaitReason getWaitReason(String stream, OpenObligation obligation) {
@@ -199,7 +145,7 @@ public final class Reconciler {
     if (lane != null && lane.breaker != null) {
       return WaitReason.WAIT_REASON_CIRCUIT_OPEN;
     }
-    if (lane != null && admission.isWaiting(lane)) {
+    if (lane != null && lane.memoryWait != null) {
       return WaitReason.WAIT_REASON_CONCURRENCY_LIMIT;
     }
     if (obligation.getWithheld()) {
@@ -230,8 +176,6 @@ public final class Reconciler {
 
   public void addStatistics(String provider, ProviderStatistics.Builder statistics) {
     lanes.addStatistics(provider, statistics);
-    statistics.setOldestOpenAgeMs(
-        statistics.getCounts().getOpenCount() == 0 ? 0 : oldest.getAgeMs(provider));
   }
 
   /** A call counts until its evidence is committed, by this leader or a later one. */
@@ -246,36 +190,19 @@ public final class Reconciler {
     lanes.clear();
   }
 
-  private void rescanObligation(BufferedStore.Entry<OpenObligation> entry) {
-    String stream = StreamKeys.parseStream(entry.key());
-    long offset = StreamKeys.parseOffset(entry.key());
-    OpenObligation obligation =
-        entry.value().hasPreviousOffset()
-            ? entry.value()
-            : state.accountForRecovery(new StreamKeys(stream), offset, entry.value());
-    oldest.addObligation(obligation, context.getWallMs());
-    Lane lane =
-        obligation.hasPreviousOffset()
-            ? null
-            : lanes.findLane(stream, obligation.getProvider(), obligation.getTarget());
-    if (lane != null && lane.permitWait != null && !EffectRules.isPinned(obligation)) {
-      deadlines.addDeadline(stream, offset, obligation); // The grant brings the next look.
-    } else {
-      markObligation(stream, offset, obligation, entry.key());
-    }
-  }
-
-  private void startFirstAttempt(String stream, ObligationRequest request) {
-    Lane lane =
-        lanes.trackLane(
-            stream,
+  private void startFirstAttempt(String stream, ObligationRequest request, @Nullable Lane cached) {
+    var head =
+        new LaneHead(
             request.getProvider(),
+            LaneHead.Phase.UNSENT,
             request.getAccount(),
-            request.getTarget(),
-            /* isNew= */ true);
-    if (lane == null) {
+            0,
+            stream,
+            request.getTarget());
+    if (cached == null && !lanes.tryMakeRoom(head, LaneCache.Replacement.ANY)) {
       return;
     }
+    Lane lane = cached != null ? cached : lanes.addLane(head);
     OpenObligation.Builder expected =
         OpenObligation.newBuilder()
             .setAccount(request.getAccount())
@@ -295,13 +222,14 @@ public final class Reconciler {
       calls.startAttempt(lane, StartAttempt.newBuilder().setAccount(request.getAccount()), permit);
     } else {
       lane.emptying = false;
-      lanes.markLane(lane); // The look forgets the lane if the commit is not applied by then.
+      lanes.markLane(lane); // reconcileLane removes the lane if the Commit is not applied yet.
     }
   }
 
   /** Takes the next step for the lane's head. */
   private void reconcileLane(Lane lane, @Nullable Grant grant) {
     lanes.cancelWake(lane);
+    admission.removeLane(lane);
     var keys = new StreamKeys(lane.id.stream());
     LaneEnds ends =
         state.getHead(keys).getOpenObligationCount() == 0
@@ -313,11 +241,11 @@ public final class Reconciler {
     }
     long offset = ends.getHeadOffset();
     OpenObligation obligation = state.getOpenObligation(keys, offset);
-    if (isScheduledBeyondHorizon(obligation)) {
-      lanes.removeLane(lane);
+    if (context.isBeyondHorizon(LaneHead.of(lane.id.stream(), obligation).getDueAtMs())) {
+      lanes.removeLane(lane); // A later rescan loads it.
       return;
     }
-    lanes.updateAccount(lane, obligation.getAccount());
+    lane.dueAtMs = Math.max(obligation.getRecordedAtMs(), obligation.getNotBeforeMs());
     Decision decision = planner.decideStep(lane, offset, obligation);
     if (decision.review() != null) {
       submitReview(lane, decision.review());
@@ -338,7 +266,6 @@ public final class Reconciler {
     PermitRequest request = calls.createPermitRequest(lane, keys, obligation);
     if (!lanes.breakers.tryPass(lane, request)) {
       lane.cancelPermitWait();
-      recordCallWait(lane, decision.step());
       return;
     }
     Permit permit;
@@ -356,27 +283,7 @@ public final class Reconciler {
         admission.admitCall(lane, keys, offset, lanes.breakers.watchCall(lane, request, permit));
     if (permit != null) {
       startCall(lane, offset, obligation, decision, permit);
-    } else {
-      recordCallWait(lane, decision.step());
     }
-  }
-
-  /**
-   * A lane that waits to repeat a call has had its turn, and a paused one cannot use its turn in
-   * the poll reserve, so an untracked one may replace it.
-   */
-  private static void recordCallWait(Lane lane, Step step) {
-    boolean isRepetition = lane.progress != null && lane.progress.isRepetition(step);
-    if ((isRepetition || (lane.isInPollReserve && lane.isPaused())) && lane.isEvictable()) {
-      lane.getRotation().addIdleLane(lane);
-    }
-  }
-
-  /** Such a lane is left to a later rescan, so that it takes no room from lanes that are due. */
-  private boolean isScheduledBeyondHorizon(OpenObligation head) {
-    return head.getNotBeforeMs() != 0
-        && context.isBeyondHorizon(head.getNotBeforeMs())
-        && !EffectRules.mayHaveEffect(head);
   }
 
   private void submitReview(Lane lane, ReviewObligation review) {

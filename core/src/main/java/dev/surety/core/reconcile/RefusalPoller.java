@@ -23,13 +23,13 @@ final class RefusalPoller {
   private record Entry(Lane lane, long refusalNs) {}
 
   private final LeaderContext context;
-  private final LaneTable lanes;
+  private final LaneCache lanes;
 
   /** Each scope's watches are in the order of their last refusal. */
   private final Map<RefusalLog.Scope, LinkedHashMap<RefusalWatch, Entry>> scopes =
       new LinkedHashMap<>();
 
-  RefusalPoller(LeaderContext context, LaneTable lanes) {
+  RefusalPoller(LeaderContext context, LaneCache lanes) {
     this.context = context;
     this.lanes = lanes;
   }

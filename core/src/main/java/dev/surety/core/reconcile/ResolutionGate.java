@@ -7,6 +7,7 @@ import dev.surety.core.effect.Contracts;
 import dev.surety.core.effect.EffectRules;
 import dev.surety.core.leader.LeaderContext;
 import dev.surety.core.state.CommandResult;
+import dev.surety.core.state.LaneHead;
 import dev.surety.core.state.StreamKeys;
 import dev.surety.core.time.CommandDeadlines;
 import dev.surety.protocol.Attempt;
@@ -54,12 +55,12 @@ public final class ResolutionGate {
       long commandDeadlineMs) {}
 
   private final LeaderContext context;
-  private final LaneTable lanes;
+  private final LaneCache lanes;
   private final LapseClock lapseClock;
   private final long termStartNs;
   private final List<Resolution> waiting = new ArrayList<>();
 
-  ResolutionGate(LeaderContext context, LaneTable lanes, LapseClock lapseClock) {
+  ResolutionGate(LeaderContext context, LaneCache lanes, LapseClock lapseClock) {
     this.lapseClock = lapseClock;
     this.context = context;
     this.lanes = lanes;
@@ -113,7 +114,12 @@ public final class ResolutionGate {
       return true;
     }
     long nowNs = context.getMonotonicNs();
-    Lane lane = lanes.trackForResolution(stream, head);
+    Lane cached = lanes.findLane(stream, head.getProvider(), head.getTarget());
+    // Otherwise the loader could start a call before the resolution is committed.
+    Lane lane = cached != null ? cached : lanes.addLane(LaneHead.of(stream, head));
+    if (cached == null) {
+      lanes.markLane(lane);
+    }
     HeadProgress progress = lane.getProgress(offset);
     Outcome finding = resolution.command().getOperator().getResolve().getOutcome();
     long earliestDenialNs =

@@ -52,10 +52,10 @@ final class SendReserver {
   private final LeaderContext context;
   private final PartitionState state;
   private final ArchiveBarrier barrier;
-  private final LaneTable lanes;
+  private final LaneCache lanes;
   private final PermitSpender spender;
 
-  SendReserver(LeaderContext context, LaneTable lanes, PermitSpender spender) {
+  SendReserver(LeaderContext context, LaneCache lanes, PermitSpender spender) {
     this.context = context;
     state = context.state();
     barrier = context.barrier();

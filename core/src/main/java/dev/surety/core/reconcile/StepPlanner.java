@@ -74,7 +74,7 @@ final class StepPlanner {
     long watchEndNs = Long.MAX_VALUE;
     if (progress != null && inDoubt) {
       lapses = lapseClock.readLapses(progress, obligation, provider);
-      watchEndNs = doubtWatch.watchDoubt(lane.id.stream(), progress, obligation, provider);
+      watchEndNs = doubtWatch.watchDoubt(lane, progress, obligation, provider);
       progress.pausedSinceLastReply |= isPaused(obligation);
       if (progress.awaitsDenial && lapses.lastLapseNs() != Long.MAX_VALUE) {
         progress.denialHoldEndNs = lapses.lastLapseNs() + ResolutionGate.HOLD_NS;

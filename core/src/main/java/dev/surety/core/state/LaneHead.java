@@ -33,7 +33,17 @@ public record LaneHead(
     PHASE,
     ACCOUNT,
     DUE_MINUTE,
-    STREAM
+    STREAM;
+
+    @SuppressWarnings("EnumOrdinal") // The levels are ordered.
+    public Level getNext() {
+      return values()[ordinal() + 1];
+    }
+
+    @SuppressWarnings("EnumOrdinal")
+    public Level getPrevious() {
+      return values()[ordinal() - 1];
+    }
   }
 
   private static final long MINUTE_MS = 60_000;

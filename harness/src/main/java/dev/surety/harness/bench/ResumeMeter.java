@@ -303,7 +303,7 @@ final class ResumeMeter {
             effects.getPercentileMs(50), effects.getPercentileMs(99));
   }
 
-  private static String getLeaderId(List<String> leaderIds, String stream) {
+  static String getLeaderId(List<String> leaderIds, String stream) {
     return leaderIds.get(StreamHash.getPartition(stream, leaderIds.size()));
   }
 }

@@ -81,6 +81,11 @@ record Scenario(String name, Control control, Body body, List<Figure> figures) {
             new Figure("throttled_share", 0.02, 0.002),
             new Figure("quiet_stream_p99_ms", 5000, 1000)),
         create(
+            LargeBacklogScenario.NAME,
+            Control.FULL,
+            LargeBacklogScenario::run,
+            new Figure("first_request_ms", 3000, 1000)),
+        create(
             ThrottleScenario.NAME,
             Control.NONE,
             ThrottleScenario::run,

@@ -347,7 +347,7 @@ components:
         outdated_settings_count: {type: [integer, "null"]}
         unanswered_count: {type: [integer, "null"], description: Obligations whose last call got no answer or a server error}
         failing_cleanup_count: {type: [integer, "null"]}
-        oldest_open_age_ms: {type: [integer, "null"], description: As of the last pass over the open obligations}
+        oldest_open_age_ms: {type: [integer, "null"], description: Of the lane heads that leaders have cached}
         complete: {type: boolean, description: "The counts include every partition. Otherwise each is a lower bound, or null if nothing is known"}
         retry_after_ms: {type: [integer, "null"], description: What remains of the longest Retry-After of the provider or one of its accounts or targets}
         in_flight_count: {type: [integer, "null"]}

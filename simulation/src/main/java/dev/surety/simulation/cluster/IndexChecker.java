@@ -36,7 +36,11 @@ final class IndexChecker {
         var keys = new StreamKeys(StreamKeys.parseStream(entry.key()));
         long offset = StreamKeys.parseOffset(entry.key());
         var lane = state.findLane(keys, stored.getProvider(), stored.getTarget());
-        if (lane != null && lane.getHeadOffset() == offset) {
+        require(
+            lane != null && (lane.getHeadOffset() != offset || !stored.hasPreviousOffset()),
+            "lane has no head",
+            stored);
+        if (!stored.hasPreviousOffset()) {
           LaneHead head = LaneHead.of(keys.getStream(), stored);
           heads.add(head.createKey());
           LaneHead recovered = LaneHead.of(keys.getStream(), state.getOpenObligation(keys, offset));

@@ -73,7 +73,8 @@ final class NodeProcess implements Clock {
                 Duration.ofMillis(cluster.scenario.dropMarkProbability() > 0 ? 500 : 3_600_000),
                 () -> timeline.drawChance(cluster.scenario.dropMarkProbability()))
             .withMemory(new PartitionMemory(memory))
-            .withBackfillPace(cluster.drawBackfillPace());
+            .withBackfillPace(cluster.drawBackfillPace())
+            .withMaxLaneCount(cluster.maxLaneCount);
     for (int index = 0; index < Scenario.PARTITION_COUNT; index++) {
       var ports =
           new PartitionPorts(

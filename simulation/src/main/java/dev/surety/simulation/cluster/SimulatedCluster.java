@@ -1,5 +1,6 @@
 package dev.surety.simulation.cluster;
 
+import dev.surety.core.leader.PartitionSettings;
 import dev.surety.core.leader.PartitionSettings.BackfillPace;
 import dev.surety.core.metadata.MetadataRules;
 import dev.surety.core.metadata.RegistrationPolicy;
@@ -59,6 +60,10 @@ public final class SimulatedCluster {
 
   final Timeline timeline;
   final Scenario scenario;
+
+  /** In some seeds it is less than the number of lanes, so that leaders evict them. */
+  final int maxLaneCount;
+
   final PromiseChecker checker;
   final ClockFaults clockFaults;
   final List<SimulatedNode> nodes = new ArrayList<>();
@@ -98,6 +103,8 @@ public final class SimulatedCluster {
     removesProcessor = seed >= FIRST_REMOVAL_SEED;
     changesDeclarations = seed % 3 == 0;
     workerFaults = new SimulatedWorkerFaults(timeline, seed % 11 == 4);
+    maxLaneCount =
+        seed % 11 < 3 ? 4 + (int) (seed % 11) * 2 : PartitionSettings.DEFAULT_MAX_LANE_COUNT;
 
     archive = new SimulatedArchive(this, seed >= FIRST_ARCHIVE_SEED && seed < FIRST_BILLING_SEED);
     runsBilling =

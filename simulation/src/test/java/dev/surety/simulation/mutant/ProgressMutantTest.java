@@ -79,12 +79,11 @@ class ProgressMutantTest extends MutantTest {
             "true",
             Detector.runTest("core.ResolutionTest#waitsForALookupThatDisprovesIt")),
         new Mutant(
-            "FULL_LANE_TABLE_SKIPS_THE_WAIT",
+            "FULL_CACHE_SKIPS_THE_WAIT",
             "core.reconcile.ResolutionGate",
             "head == null || head.hasPreviousOffset()",
             "head == null || lanes.findLane(stream, head.getProvider(), head.getTarget()) == null",
-            Detector.runTest(
-                "core.BacklogTest#resolutionWaitsForAFormerLeaderBesideAFullLaneTable")),
+            Detector.runTest("core.LaneCacheTest#resolutionWaitsForAFormerLeaderBesideAFullCache")),
         new Mutant(
             "EACH_TERM_RESTARTS_LAPSE",
             "core.reconcile.LapseClock",
