@@ -300,6 +300,22 @@ test("a busy stream's open obligation and parked event are one click away, and a
   });
 });
 
+test("the heaviest streams are ranked by a figure, within the token's prefix", async () => {
+  await appendEvent('usage/large', 'noted', JSON.stringify('x'.repeat(100_000)));
+  for (let count = 0; count < 3; count++) {
+    await appendEvent('usage/frequent', 'noted', '{}');
+    await appendEvent('hidden/frequent', 'noted', '{}');
+  }
+  const token = await createToken('usage-reader', ['read'], 'usage/');
+  await usePage(async (page) => {
+    await page.getByRole('link', { name: 'Usage', exact: true }).click();
+    await page.getByRole('row').nth(1).getByText('usage/frequent').waitFor();
+    await page.getByRole('link', { name: 'bytes' }).click();
+    await page.getByRole('row').nth(1).getByText('usage/large').waitFor();
+    assert.doesNotMatch(await page.locator('main').innerText(), /hidden|All streams/);
+  }, token);
+});
+
 test('outcomes are listed across streams, by a filter', async () => {
   await appendEvent('feed/1', 'message.requested', '{"target":"feed","text":"hello"}');
   await usePage(async (page) => {

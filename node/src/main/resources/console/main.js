@@ -17,6 +17,7 @@ import { renderOverview } from './overview.js';
 import { patchChildren } from './patch.js';
 import { renderStream } from './stream.js';
 import { escapeControls } from './text.js';
+import { renderUsage } from './usage.js';
 
 /** @import { Child } from "./dom.js" */
 
@@ -30,6 +31,7 @@ const VIEWS = new Map([
   ['#/obligation', renderObligation],
   ['#/stream', renderStream],
   ['#/streams', renderStreams],
+  ['#/usage', renderUsage],
   ['#/outcomes', renderOutcomes],
   ['#/accounts', renderAccounts],
 ]);

@@ -185,3 +185,16 @@ declare global {
     rawJSON?: (text: string) => unknown;
   }
 }
+
+export interface UsageRates {
+  events_per_second: number;
+  bytes_per_second: number;
+  processing_seconds_per_second: number;
+  calls_per_second: number;
+}
+
+export interface Usage {
+  streams: (UsageRates & { stream: string })[];
+  total: UsageRates | null;
+  complete: boolean;
+}

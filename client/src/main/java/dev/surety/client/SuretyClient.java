@@ -132,6 +132,20 @@ public final class SuretyClient implements AutoCloseable {
         transport, Request.create("GET", "streams").withQuery("prefix", prefix), "streams");
   }
 
+  /**
+   * Returns the streams that have used the most in the last 30 to 60 s, as GET /v1/usage does.
+   *
+   * @param by events, bytes, processing or calls
+   * @param limit from 1 to 50
+   */
+  public JsonNode getUsage(String by, String prefix, int limit) {
+    return transport.fetchJson(
+        Request.create("GET", "usage")
+            .withQuery("by", by)
+            .withQuery("prefix", prefix)
+            .withQuery("limit", limit));
+  }
+
   /** Lists the settled obligations of all streams lazily, until the feed is caught up. */
   public Stream<ObligationStatus> listOutcomes(OutcomeFilter filter) {
     return Pages.streamPages(

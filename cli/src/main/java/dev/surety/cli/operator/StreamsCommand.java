@@ -2,14 +2,16 @@ package dev.surety.cli.operator;
 
 import static dev.surety.cli.operator.Output.createColumn;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.List;
+import java.util.Locale;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Commands about whole streams. */
-@Command(name = "streams", description = "List streams.")
+@Command(name = "streams", description = "List streams, and find the heaviest.")
 public final class StreamsCommand {
   @Command(name = "list", description = "List the streams that the token may read, unsorted.")
   void listStreams(
@@ -30,5 +32,54 @@ public final class StreamsCommand {
                     createColumn("RECORDS", "next_offset"),
                     createColumn("OPEN OBLIGATIONS", "open_obligation_count")),
                 "No streams"));
+  }
+
+  @Command(name = "top", description = "Show the streams that used the most in the last minute.")
+  void showUsage(
+      @Mixin Connection connection,
+      @Option(
+              names = "--by",
+              paramLabel = "FIGURE",
+              defaultValue = "events",
+              description = "events (the default), bytes, processing or calls.")
+          String by,
+      @Option(
+              names = "--prefix",
+              paramLabel = "TEXT",
+              defaultValue = "",
+              converter = Converters.TextConverter.class)
+          String prefix,
+      @Option(
+              names = "--limit",
+              paramLabel = "COUNT",
+              defaultValue = "10",
+              description = "From 1 to 50. Default: 10.")
+          int limit)
+      throws IOException {
+    connection.runQuery(
+        (client, output) -> {
+          JsonNode usage = client.getUsage(by, prefix, limit);
+          output.printResult(
+              usage,
+              () ->
+                  output.printTable(
+                      usage.path("streams").iterator(),
+                      List.of(
+                          createColumn("STREAM", "stream"),
+                          createRateColumn("EVENTS/S", "events_per_second", 1),
+                          createRateColumn("BYTES/S", "bytes_per_second", 1),
+                          createRateColumn(
+                              "PROCESSING MS/S", "processing_seconds_per_second", 1000),
+                          createRateColumn("CALLS/S", "calls_per_second", 1)),
+                      "No stream was active"));
+          if (!usage.path("complete").asBoolean()) {
+            output.printNotice("The list is incomplete: a partition did not report.");
+          }
+        });
+  }
+
+  private static Output.Column<JsonNode> createRateColumn(String heading, String field, int scale) {
+    return new Output.Column<>(
+        heading, row -> String.format(Locale.ROOT, "%.2f", scale * row.path(field).asDouble()));
   }
 }

@@ -210,6 +210,10 @@ class OperatorCommandsIT {
     assertThat(runCommand("streams list --prefix team-"))
         .hasLineCount(3)
         .containsPattern("team-2 +6 +0");
+    assertThat(runCommand("streams top --by calls --prefix team- --json"))
+        .contains("\"streams\":[")
+        .contains("\"calls_per_second\":");
+    assertFailure("streams top --by size", "expected events, bytes, processing or calls");
     assertThat(runCommand("outcomes --until " + today)).isEmpty();
     assertFailure("outcomes --provider caht", "expected the name of a provider");
   }

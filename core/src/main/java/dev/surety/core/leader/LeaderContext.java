@@ -3,6 +3,7 @@ package dev.surety.core.leader;
 import dev.surety.core.effect.ProviderSettings;
 import dev.surety.core.port.PartitionPorts;
 import dev.surety.core.port.TimeRange;
+import dev.surety.core.share.UsageMeter;
 import dev.surety.core.state.PartitionState;
 import dev.surety.protocol.BudgetReservation;
 import dev.surety.protocol.OpenObligation;
@@ -22,6 +23,7 @@ public record LeaderContext(
     ArchiveBarrier barrier,
     WakeQueue wakes,
     BudgetReservation reservation,
+    UsageMeter usage,
     PartitionPorts ports,
     PartitionSettings settings) {
   private static final int HORIZON_RESCAN_COUNT = 3;

@@ -16,6 +16,7 @@ import dev.surety.core.port.WorkerLink;
 import dev.surety.core.query.Responses;
 import dev.surety.core.reconcile.EvidenceOutbox;
 import dev.surety.core.reconcile.Reconciler;
+import dev.surety.core.share.UsageMeter;
 import dev.surety.core.state.CommandResult;
 import dev.surety.core.state.PartitionState;
 import dev.surety.core.state.StateObserver;
@@ -171,6 +172,7 @@ public final class Partition {
             new ArchiveBarrier(getState(), batcher, wakes, ports.clock(), log.getArchivedLog()),
             wakes,
             reservation,
+            new UsageMeter(ports.clock()::getMonotonicNs),
             ports,
             settings);
     var started = new PartitionLeader(context, log, outbox);

@@ -19,6 +19,7 @@ import dev.surety.protocol.Command;
 import dev.surety.protocol.ErrorCode;
 import dev.surety.protocol.FailurePage;
 import dev.surety.protocol.FailureView;
+import dev.surety.protocol.GetStatisticsRequest;
 import dev.surety.protocol.Limits;
 import dev.surety.protocol.ListFailuresRequest;
 import dev.surety.protocol.OffsetValue;
@@ -93,10 +94,7 @@ public final class RequestHandler {
           submitCommand(
               command.setAppend(request.getAppend()),
               request.getDeadlineMs(),
-              offsets ->
-                  PartitionResponse.newBuilder()
-                      .setAppend(AppendResponse.newBuilder().addAllOffsets(offsets))
-                      .build(),
+              offsets -> finishAppend(request, offsets),
               onResponse);
       case OPERATOR -> {
         if (isExpired(request)) {
@@ -235,8 +233,17 @@ public final class RequestHandler {
     } else if (request.hasListFailures()) {
       onResponse.accept(listFailures(keys, request.getListFailures()));
     } else {
-      onResponse.accept(getStatistics());
+      onResponse.accept(getStatistics(request.getGetStatistics()));
     }
+  }
+
+  private PartitionResponse finishAppend(PartitionRequest request, List<Long> offsets) {
+    context
+        .usage()
+        .recordAppend(request.getStream(), offsets.size(), request.getAppend().getSerializedSize());
+    return PartitionResponse.newBuilder()
+        .setAppend(AppendResponse.newBuilder().addAllOffsets(offsets))
+        .build();
   }
 
   /** Describes the obligation that an operator acted on, or else the stream. */
@@ -274,7 +281,7 @@ public final class RequestHandler {
     return PartitionResponse.newBuilder().setFailures(page).build();
   }
 
-  private PartitionResponse getStatistics() {
+  private PartitionResponse getStatistics(GetStatisticsRequest request) {
     var behindScanner = dispatcher.getScanner();
     var finder = reconciler.getFinder();
     PartitionStatistics.Builder statistics =
@@ -291,6 +298,7 @@ public final class RequestHandler {
             .setRecoveryReadCount(
                 behindScanner.getFirstPassReadCount() + finder.getRecoveryReadCount());
     dispatcher.addStatistics(statistics);
+    context.usage().addStatistics(request, statistics);
     state
         .getProviderCounts()
         .forEach(

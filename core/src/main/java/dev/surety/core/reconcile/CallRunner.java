@@ -294,6 +294,7 @@ final class CallRunner {
         call.kind() == CallKind.CALL_KIND_LOOKUP
             && record.getObligationRecorded().getKeyReuseCount() > 0;
     long commitNs = context.getMonotonicNs() - leaseStartNs;
+    context.usage().recordCall(call.lane().id.stream());
     context
         .ports()
         .providers()

@@ -1,11 +1,13 @@
 package dev.surety.node.http;
 
+import dev.surety.core.share.UsageFigure;
 import dev.surety.protocol.GetStatisticsRequest;
 import dev.surety.protocol.PartitionRequest;
 import dev.surety.protocol.PartitionResponse;
 import dev.surety.protocol.PartitionStatistics;
 import dev.surety.protocol.ProcessorStatistics;
 import dev.surety.protocol.ProviderStatistics;
+import dev.surety.protocol.StreamUsage;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -23,16 +25,25 @@ import java.util.stream.LongStream;
  */
 public record ClusterStatistics(int partitionCount, Map<Integer, PartitionStatistics> partitions) {
   private static final long TIMEOUT_MS = 2000;
-  private static final PartitionRequest REQUEST =
-      PartitionRequest.newBuilder()
-          .setGetStatistics(GetStatisticsRequest.getDefaultInstance())
-          .build();
 
   public static CompletableFuture<ClusterStatistics> collectStatistics(ApiContext api) {
+    return collectStatistics(api, 0, "");
+  }
+
+  /** Also asks each partition for its {@code streamCount} heaviest streams with the prefix. */
+  public static CompletableFuture<ClusterStatistics> collectStatistics(
+      ApiContext api, int streamCount, String streamPrefix) {
+    PartitionRequest request =
+        PartitionRequest.newBuilder()
+            .setGetStatistics(
+                GetStatisticsRequest.newBuilder()
+                    .setTopStreamCount(streamCount)
+                    .setTopStreamPrefix(streamPrefix))
+            .build();
     int partitionCount = api.backend().router().getPartitionCount();
     List<CompletableFuture<PartitionResponse>> responses =
         IntStream.range(0, partitionCount)
-            .mapToObj(partition -> api.backend().router().routeRequest(partition, REQUEST))
+            .mapToObj(partition -> api.backend().router().routeRequest(partition, request))
             .toList();
     return CompletableFuture.allOf(responses.toArray(CompletableFuture<?>[]::new))
         .completeOnTimeout(null, TIMEOUT_MS, TimeUnit.MILLISECONDS)
@@ -60,6 +71,27 @@ public record ClusterStatistics(int partitionCount, Map<Integer, PartitionStatis
   public boolean isComplete() {
     return partitions.size() == partitionCount
         && partitions.values().stream().allMatch(PartitionStatistics::getRecovered);
+  }
+
+  /** Every partition answered, and no leader is of a release that measures no usage. */
+  public boolean hasCompleteUsage() {
+    return partitions.size() == partitionCount
+        && partitions.values().stream().allMatch(PartitionStatistics::hasTotalUsage);
+  }
+
+  public List<StreamUsage> listHeaviestStreams(UsageFigure figure, int maxCount) {
+    return figure.selectHeaviest(
+        partitions.values().stream().flatMap(it -> it.getTopStreamsList().stream()).toList(),
+        maxCount);
+  }
+
+  public StreamUsage sumUsage() {
+    return UsageFigure.createUsage(
+        "",
+        figure ->
+            partitions.values().stream()
+                .mapToDouble(it -> figure.getRate(it.getTotalUsage()))
+                .sum());
   }
 
   public long sumPartitions(ToLongFunction<PartitionStatistics> figure) {

@@ -25,6 +25,7 @@ import dev.surety.node.http.provider.ProviderRoutes;
 import dev.surety.node.http.stream.EventRoutes;
 import dev.surety.node.http.stream.MultiAppendRoute;
 import dev.surety.node.http.stream.StreamRoutes;
+import dev.surety.node.http.stream.UsageRoute;
 import dev.surety.node.http.transport.HttpPort;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
@@ -58,6 +59,7 @@ public final class ApiServer implements AutoCloseable {
     routes.add(new MultiAppendRoute(api, eventRoutes).createRoute());
     routes.addAll(new ObligationRoutes(api).listRoutes());
     routes.addAll(new StreamRoutes(api).listRoutes());
+    routes.add(new UsageRoute(api).createRoute());
     routes.addAll(new ProcessorRoutes(api).listRoutes());
     routes.addAll(new ConfigurationRoutes(api).listRoutes());
     routes.addAll(new RecoveryRoutes(api).listRoutes());

@@ -302,6 +302,15 @@ components:
               action: {type: string}
               operator: {type: string}
               comment: {type: [string, "null"]}
+    Usage:
+      type: object
+      required: [events_per_second, bytes_per_second, processing_seconds_per_second, calls_per_second]
+      properties:
+        stream: {type: string, description: Absent in the total}
+        events_per_second: {type: number, description: Appended events}
+        bytes_per_second: {type: number, description: Their size}
+        processing_seconds_per_second: {type: number, description: The time from each delivery to its result}
+        calls_per_second: {type: number, description: Provider calls}
     Limit:
       type: object
       properties:
@@ -769,6 +778,28 @@ paths:
                 properties:
                   streams: {type: array, items: {type: object, properties: {stream: {type: string}, next_offset: {type: integer}, open_obligation_count: {type: integer}}}}
                   next_page_token: {type: [string, "null"]}
+        default: *problem
+  /v1/usage:
+    get:
+      operationId: getUsage
+      summary: The streams that the token may read and that have used the most in the last 30 to 60 s
+      x-scope: read
+      parameters:
+        - {name: by, in: query, description: The figure that ranks the streams, schema: {enum: [events, bytes, processing, calls], default: events}}
+        - *prefix
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 50, default: 10}}
+      responses:
+        "200":
+          description: The heaviest stream comes first
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [streams, total, complete]
+                properties:
+                  streams: {type: array, items: {$ref: "#/components/schemas/Usage"}}
+                  total: {description: Of all streams. Null for a token with a prefix, oneOf: [{$ref: "#/components/schemas/Usage"}, {type: "null"}]}
+                  complete: {type: boolean, description: Every partition has reported}
         default: *problem
   /v1/outcomes:
     get:

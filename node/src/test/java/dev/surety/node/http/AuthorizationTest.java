@@ -117,6 +117,7 @@ class AuthorizationTest extends NodeTestBase {
             "/v1/obligations",
             "/v1/failures",
             "/v1/outcomes",
+            "/v1/usage",
             "/v1/streams");
 
     api.post("/v1/providers/applied/pause", "").json();
