@@ -11,7 +11,7 @@ without a token took those that the log needed.
 
 | Question | Options | Choice |
 |---|---|---|
-| One pool or several | One pool lets appends take the memory that the results and replies which would free it need | One class, `ResourceBudget`, and a share for each stage in `HeapShare` |
+| One pool or several | One pool lets appends take the memory that the results and replies which would free it need | One class, `ResourceBudget`, and a share for each stage. [Pools](memory-pools.md) have since replaced the shares |
 | Where a call waits | In the gateway: the attempt is committed by then, its lease runs, and the payload is loaded. Before the attempt: needs the payload's size | Before the attempt. The record is read there and reused for the call, so no read is added. A size in the open-obligation index would save a read for waiting lanes, but old data lacks it |
 | How a waiter wakes | Waiter lists across threads, or a poll | A poll every 10 ms, only while something waits. Small commands and deliveries skip the shared counters |
 | Replies | Reserving each chunk lets all replies hold a part and none finish. Failing a reply creates a doubt | Reserve the whole body, and stop reading the socket until that succeeds. Two budgets, so that a chunked reply that outgrows the first cannot deadlock |
