@@ -21,5 +21,16 @@ So it has no error messages and no rules of its own, and a mistake can only be t
 
 A state that it decodes has no unknown field. That replaces the strict decoding with which `worker.fields` finds such fields, so an ordinary event pays nothing for them but two small maps.
 
-The withdrawn version ignored `@JsonProperty(index)`, which changes the order of the fields. That did no harm to a state, but would have changed a payload.
+## Other scalars
+The withdrawn version passed every scalar but ASCII strings and integers to Jackson, one at a time. That was slower than Jackson alone, which the storm's states did not show.
+So common types now have direct conversions. CPU µs to write and read a state of 50 small records, with the first compiler, on a shared machine; the best of six rounds:
+
+| Fields | Jackson | Each scalar by Jackson | Now |
+|---|---|---|---|
+| Two ASCII strings and a long | 142 to 151 | 57 | 64 |
+| Two doubles | 335 to 343 | 399 | 123 |
+| An `Instant`, a `UUID` and a `BigDecimal` | 446 to 514 | 653 | 435 |
+| A string with umlauts and a line break, which Jackson still reads | 75 to 95 | 103 | 90 |
+
+The withdrawn version also ignored `@JsonProperty(index)`, which changes the order of the fields. That did no harm to a state, but would have changed a payload.
 [storm-changes.md](storm-changes.md) has the gains.

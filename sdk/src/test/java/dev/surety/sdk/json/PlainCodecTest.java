@@ -11,10 +11,12 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -32,6 +34,8 @@ class PlainCodecTest {
       char letter,
       BigDecimal amount,
       Instant time,
+      LocalDate date,
+      UUID id,
       List<List<Long>> rows) {}
 
   record Sorting(List<Long> values) {
@@ -162,7 +166,7 @@ class PlainCodecTest {
   }
 
   private static Scalars createScalars(Random random) {
-    String text = "ab, ]}\u007f\"\\\n\u00e4\ud83d\ude00\ud83d";
+    String text = "ab, ]}/\u001f\t\u20ac\u007f\"\\\n\u00e4\ud83d\ude00\ud83d";
     int start = random.nextInt(text.length());
     return new Scalars(
         start == 1 ? null : text.substring(start, random.nextInt(start, text.length() + 1)),
@@ -172,7 +176,9 @@ class PlainCodecTest {
         new double[] {Double.NaN, -0.0, 1e300, random.nextDouble()}[random.nextInt(4)],
         text.charAt(start),
         BigDecimal.valueOf(random.nextInt(1000), random.nextInt(-3, 4)),
-        Instant.ofEpochSecond(random.nextInt(), random.nextInt(2)),
+        Instant.ofEpochSecond(random.nextLong() >> random.nextInt(10, 64), random.nextInt(2)),
+        LocalDate.ofEpochDay(random.nextInt() >> random.nextInt(32)),
+        new UUID(random.nextLong(), random.nextLong()),
         Arrays.asList(List.of(), null, Arrays.asList(Long.MIN_VALUE, null, 0L)));
   }
 

@@ -25,7 +25,7 @@ class PlainDataCodecTest {
       List.of("id", "ttl_ms", "ttlMs", "tree", "trees", "item", "ratio", "amount", "flag", "time");
   private static final List<String> SCALARS =
       List.of(
-          ("0 1 -0 -1 01 1.0 1.50 1e2 -2147483649 9223372036854775807 9223372036854775808 0.1234567890123456789 true false null"
+          ("0 1 -0 -1 01 1.0 1.50 1e2 1.0E10 1E+2 -0.0 NaN Infinity -2147483649 9223372036854775807 9223372036854775808 0.1234567890123456789 true false null"
                   + " \"\" \"a\" \"1\" \"true\" \"null\" \"\\n\" \"\u00e4\ud83d\ude00\" \"\\ud83d\" \"2000-01-01T00:00:00Z\" nul -")
               .split(" "));
 
