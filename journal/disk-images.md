@@ -35,11 +35,12 @@ In 4,000 seeds, 2,493 recorded a start under their ordinary faults. `UnprovedSta
 - Such a group also needs the metadata group's quorum before it elects.
 - Below feature version 3 a cluster cannot record the start, so such a group waits until every member is upgraded. An upgrade from 0.1.0, which has no witness, ends with paused providers.
 
-## Two kinds of image that the first version missed
+## Three kinds of image that the first version missed
 | Images | Why they passed | Now |
 |---|---|---|
 | From before feature version 3 | The check was skipped while the start could not be recorded, so that no upgrade would wait. That inferred current disks | The group waits for version 3. The fixtures of all three releases are such images, and `ReleaseUpgradeIT` requires that nothing is sent before the resume |
 | From before `archive disable` | They have the barrier, and the archive ends where they do | The cluster marks the history as disabled, and repeats that until the store answers. Such an image exits, and a restore refuses `--archive-complete` |
+| From before `archive enable`, found by a model tester: 204 repeated effects | They paused, but could enable the same URL. That fenced the true history, and a restore from the new one looked exact | No archive is enabled before the resume, nor over a history that is neither marked nor known to be disabled |
 
 The mark follows the commit of the disable. Written first, it would make a healthy cluster exit after a crash between the two. It is no fence, because a cluster may disable its archive after a restore has replaced it.
 If the store never answers between the disable and the loss of the disks, the images equal a power loss. Only a pause after every power loss would cover that, so it stays an assumption.

@@ -17,7 +17,7 @@ import {
 
 const DISK_WARNING =
   'Every provider is paused, because most disks cannot be told from old images after a reboot. ' +
-  'If they are current, resume the providers. If they are images, restart the nodes with --restore.';
+  'If they are current, resume the providers. If they are images, start empty nodes with --restore-from if the cluster had an archive, and otherwise restart these with --restore.';
 
 /** @type {(Providers & {timeMs: number})[]} */
 let samples = [];

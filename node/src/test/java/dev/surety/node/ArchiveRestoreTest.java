@@ -92,6 +92,8 @@ class ArchiveRestoreTest {
       cluster.checkEvents("a");
       assertThat(getMetadata().getTokensList()).singleElement().matches(it -> !it.getUnconfirmed());
       assertThat(getMetadata().getConfiguration().getRecoveryCount()).isEqualTo(round);
+      assertThat(callAdmin(AdminClient::getArchive).at("/restore/paused_providers"))
+          .hasSize(round - 1);
       assertThatThrownBy(() -> callAdmin(admin -> admin.setProviderPaused("payments", null, false)))
           .hasMessageContaining("surety recovery confirm");
       callAdmin(AdminClient::confirmArchiveComplete);
@@ -99,6 +101,7 @@ class ArchiveRestoreTest {
       assertThat(getMetadata().getConfiguration().getLossyRecoveryCount()).isZero();
       assertThatThrownBy(() -> callAdmin(AdminClient::confirmHistoryLost))
           .hasMessageContaining("already declared complete");
+      callAdmin(admin -> admin.setProviderPaused("payments", null, true));
     }
     waitUntilActive();
     assertThat(callAdmin(AdminClient::verifyArchive).hasNonNull("loss_reason")).isFalse();
@@ -332,6 +335,19 @@ class ArchiveRestoreTest {
     cluster.appendEvents("a", 60);
     cluster.runScript("mv ../hidden ../archive");
     takeFailure(cluster, "--restore-from " + url);
+  }
+
+  @Test
+  void refusesToReplaceAnArchiveThatIsNewerThanTheDisks() throws Exception {
+    startNodes(new String[] {"a"});
+    ClusterMetadata metadata = getMetadata();
+    try (Archive archive = Archive.openArchive(url)) {
+      archive.startHistory(
+          metadata.getConfiguration().getClusterId(), Groups.listGroups(metadata), "later");
+    }
+
+    assertThatThrownBy(() -> callAdmin(admin -> admin.enableArchive(url, null)))
+        .hasMessageContaining("--restore-from");
   }
 
   /** The store is unreachable at the disable, and gets the mark after a restart. */
@@ -579,6 +595,9 @@ class ArchiveRestoreTest {
     assertThat(ArchiveRules.hasUncheckedStart(getMetadata())).isTrue();
 
     callAdmin(AdminClient::disableArchive);
+    assertThatThrownBy(() -> callAdmin(admin -> admin.enableArchive(url, null)))
+        .hasMessageContaining("may be old images");
+    callAdmin(admin -> admin.setProviderPaused("payments", null, false));
     callAdmin(admin -> admin.enableArchive(url, null));
     waitUntilActive();
     appendArchivedEvents();

@@ -104,6 +104,9 @@ public final class ArchiveCommand {
               List.of(createColumn("DISABLED, BUT NOT YET MARKED AS SUCH IN ITS STORE", "url")));
           if (status.path("awaits_confirmation").asBoolean()) {
             printEndTimes(output, status.path("restore"), "RESTORED UNTIL");
+            output.printSection(
+                status.at("/restore/paused_providers"),
+                List.of(createColumn("PROVIDER THAT WAS ALREADY PAUSED", "name")));
           }
         });
   }

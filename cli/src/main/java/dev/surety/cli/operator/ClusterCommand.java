@@ -115,7 +115,7 @@ public final class ClusterCommand {
       output.printLine(
           "Every provider is paused, because most disks cannot be told from old images after a reboot.");
       output.printLine(
-          "If they are current, run `surety providers resume NAME` for each. If they are images, restart the nodes with --restore.");
+          "If they are current, run `surety providers resume NAME` for each. If they are images, start empty nodes with --restore-from if the cluster had an archive, and otherwise restart these with --restore.");
       output.printLine("");
     }
     output.printFields(

@@ -12,6 +12,7 @@ import dev.surety.protocol.ConfirmRestore;
 import dev.surety.protocol.CreateCluster;
 import dev.surety.protocol.MetadataCommand;
 import dev.surety.protocol.Placement;
+import dev.surety.protocol.ProviderDefinition;
 import dev.surety.protocol.Recovery;
 import dev.surety.protocol.Rule;
 import dev.surety.protocol.SetProviderPaused;
@@ -36,6 +37,12 @@ public final class ArchiveRules {
     }
     ArchiveSettings settings = command.getEnableArchive();
     if (!state.hasArchive()) {
+      if (state.getConfiguration().getAwaitsDiskConfirmation()) {
+        throw MetadataRules.createConflict(
+            "The disks may be old images, whose archive would lack later effects. If they are"
+                + " current, first run `surety providers resume NAME`. If they are images and the"
+                + " cluster had an archive, start empty nodes with --restore-from");
+      }
       state.setArchive(settings.toBuilder().clearHistoryNumber().clearExactFromMs());
       markStartsChecked(state);
     } else if (state.getArchive().getUrl().equals(settings.getUrl())) {
@@ -168,6 +175,16 @@ public final class ArchiveRules {
         : state;
   }
 
+  /** An unconfirmed restore has paused them all, so its own list still applies. */
+  private static List<String> listPausedProviders(ClusterMetadata archived) {
+    return archived.getConfiguration().getArchive().getAwaitsConfirmation()
+        ? archived.getArchiveRestore().getPausedProvidersList()
+        : archived.getConfiguration().getProvidersList().stream()
+            .filter(ProviderDefinition::getPaused)
+            .map(ProviderDefinition::getName)
+            .toList();
+  }
+
   /**
    * Returns the first metadata of a cluster that continues an archive. To an old data directory it
    * is a forced recovery, which refuses it.
@@ -200,7 +217,8 @@ public final class ArchiveRules {
             .clearUnprovedStartIds()
             .clearUnmarkedArchives()
             .addRecoveries(recovery.toBuilder().setBaseVersion(archived.getVersion()))
-            .setArchiveRestore(restore);
+            .setArchiveRestore(
+                restore.toBuilder().addAllPausedProviders(listPausedProviders(archived)));
     MetadataRules.startRecovery(state, recovery.getRecoveryCount());
     state
         .clearArchive()

@@ -68,6 +68,7 @@ public final class BenchCommand implements Callable<Integer> {
     Scenario scenario = findScenario();
     validateOptions(scenario);
     options.tls |= scenario.name().equals(ResumeScenarios.PRODUCTION_NAME);
+    options.archive |= scenario.name().equals(RestoreScenario.NAME);
     CoreLayout cores = chooseCores();
 
     PrintWriter out = command.commandLine().getOut();

@@ -53,6 +53,11 @@ final class BenchOptions {
   boolean tls;
 
   @Option(
+      names = "--archive",
+      description = "Enable the archive, on a mock of S3 that takes 50 ms for each request.")
+  boolean archive;
+
+  @Option(
       names = "--distribution",
       paramLabel = "DIR",
       description = "Run the nodes and workers of this build. Default: those of this program.")
@@ -130,7 +135,8 @@ final class BenchOptions {
   @Option(
       names = "--history-events",
       paramLabel = "COUNT",
-      description = "Replaces the length of the long stream in long-history and hot-stream.")
+      description =
+          "Replaces the length of the long stream in long-history and hot-stream, and of the history in restore.")
   @Nullable Long historyEventCount;
 
   @Option(
@@ -237,9 +243,9 @@ final class BenchOptions {
       throw new IllegalArgumentException(
           "--tls applies to a fresh cluster. For an existing one, use https URLs and --ca-file");
     }
-    if ((distributionDirectory != null || nodeCache) && usesExistingCluster()) {
+    if ((distributionDirectory != null || nodeCache || archive) && usesExistingCluster()) {
       throw new IllegalArgumentException(
-          "--distribution and --node-cache apply to a fresh cluster, not to an existing one");
+          "--distribution, --node-cache and --archive apply to a fresh cluster, not to an existing one");
     }
     if (distributionDirectory != null
         && !Files.isRegularFile(distributionDirectory.resolve("lib/surety-cli.jar"))) {

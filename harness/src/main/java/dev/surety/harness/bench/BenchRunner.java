@@ -3,6 +3,7 @@ package dev.surety.harness.bench;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.surety.harness.archive.MockObjectStore;
 import dev.surety.harness.check.CheckOptions;
 import dev.surety.harness.check.Verdict;
 import dev.surety.harness.cluster.ClusterClient;
@@ -18,6 +19,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -25,12 +27,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs measurements, each on a fresh or the existing cluster, and the checker after each. */
 final class BenchRunner {
+  private static final Duration STORE_DELAY = Duration.ofMillis(50);
+
   private final BenchOptions options;
   private final @Nullable Installation installation;
   private final CoreLayout cores;
   private final Progress progress;
   private final ObjectNode settings = Reports.createObject();
   private final List<Verdict> verdicts = new ArrayList<>();
+  private @Nullable MockObjectStore store;
 
   /** The part of a scenario that uses one cluster. */
   interface Measurement {
@@ -66,6 +71,11 @@ final class BenchRunner {
     return settings;
   }
 
+  /** Returns the archive's store of the current measurement, which must have one. */
+  MockObjectStore getStore() {
+    return Objects.requireNonNull(store);
+  }
+
   List<Verdict> getVerdicts() {
     return verdicts;
   }
@@ -75,7 +85,12 @@ final class BenchRunner {
   }
 
   void runMeasurement(ClusterSetup setup, Measurement measurement) throws IOException {
-    try (var directory = new RunDirectory(options.parentDirectory, options.keepData, progress)) {
+    try (var directory = new RunDirectory(options.parentDirectory, options.keepData, progress);
+        var objects =
+            options.archive
+                ? new MockObjectStore(directory.getPath().resolve("archive"), STORE_DELAY)
+                : null) {
+      store = objects;
       LocalCluster cluster = options.usesExistingCluster() ? null : startCluster(directory, setup);
       Endpoints endpoints =
           cluster == null
@@ -93,7 +108,13 @@ final class BenchRunner {
               directory.getPath(),
               progress)) {
         recordSettings(testbed);
-        Verdict verdict = testbed.checkPromises(measurement.measure(testbed));
+        long startNanos = System.nanoTime();
+        CheckOptions checkOptions = measurement.measure(testbed);
+        if (objects != null) {
+          settings.set("archive_usage", Reports.toJson(objects.getUsage()));
+          settings.put("archive_usage_seconds", (System.nanoTime() - startNanos) / 1_000_000_000);
+        }
+        Verdict verdict = testbed.checkPromises(checkOptions);
         verdicts.add(verdict);
         progress.printLine("%s", verdict.describe());
         if (verdict.getViolationCount() == 0) {
@@ -155,7 +176,14 @@ final class BenchRunner {
         "Starting %d nodes and %d workers at %s in %s",
         options.nodeCount, options.workerCount, cluster.getNodeUrl(0), directory.getPath());
 
+    if (store != null) {
+      cluster.getNodes().forEach(node -> MockObjectStore.setCredentials(node.getSpec()));
+    }
     cluster.start();
+    if (store != null) {
+      cluster.enableArchive(store.getUrl());
+    }
+
     return cluster;
   }
 

@@ -136,6 +136,13 @@ record Scenario(String name, Control control, Body body, List<Figure> figures) {
             FootprintScenario::run,
             new Figure("node_rss_mib", 2048, 768),
             new Figure("host_bytes", 2048, 512)),
+        create(
+            RestoreScenario.NAME,
+            Control.FULL,
+            RestoreScenario::run,
+            new Figure("recovery_ms", 120_000, 30_000),
+            new Figure("lost_window_ms", 2000, 1000),
+            new Figure("manual_count", 0, 0)),
         create(LoadCurveScenario.NAME, Control.NONE, LoadCurveScenario::run),
         create(
             "soak",

@@ -14,6 +14,7 @@ import dev.surety.harness.cluster.LocalCluster;
 import dev.surety.harness.cluster.ManagedProcess;
 import dev.surety.harness.cluster.Seeds;
 import dev.surety.harness.cluster.Waits;
+import dev.surety.harness.load.AppendHistory;
 import dev.surety.harness.load.EventSender;
 import dev.surety.harness.load.LoadGenerator;
 import dev.surety.harness.load.LoadRun;
@@ -41,6 +42,8 @@ public final class Testbed implements AutoCloseable {
   private final SendLog sendLog;
   private final LoadGenerator generator;
   private final EffectTracker tracker;
+  private final Findings findings = new Findings();
+  private @Nullable LoadRun abandonedRun;
   private final Duration initialClockLag;
   private final SplittableRandom seeds = Seeds.createGenerator();
   private final String streamPrefix = HexFormat.of().toHexDigits(seeds.nextInt());
@@ -206,14 +209,27 @@ public final class Testbed implements AutoCloseable {
     }
   }
 
+  /**
+   * Ends the load after the loss of every disk. The caller passes the appends of {@code run} on.
+   */
+  AppendHistory abandonRun(LoadRun run) {
+    generator.close();
+    abandonedRun = run;
+    run.reportRejections(findings);
+    var appends = new AppendHistory(sendLog, findings);
+    appends.addRuns(List.of(run));
+    return appends;
+  }
+
   /** Ends the load, and checks everything that was sent. Call it once. */
   public Verdict checkPromises(CheckOptions options) throws IOException {
     progress.printLine("Waiting for the last outcomes, then checking every promise");
-    List<LoadRun> runs = generator.getRuns();
+    List<LoadRun> runs =
+        generator.getRuns().stream().filter(run -> !run.equals(abandonedRun)).toList();
     runs.forEach(LoadRun::stop);
     waitUntil(options.settleTimeout(), () -> runs.stream().allMatch(LoadRun::isComplete));
     generator.close();
-    var findings = new Findings();
+
     for (LoadRun run : runs) {
       run.writeTo(sendLog);
       run.reportFailedAppends(findings);

@@ -18,6 +18,7 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -148,12 +149,16 @@ public final class AppendHistory {
     return lostEvents.size();
   }
 
+  /** Returns when the oldest lost append was acknowledged. */
+  public Optional<Long> findOldestLossMicros() {
+    return lostEvents.values().stream().min(Long::compare);
+  }
+
   public String describeLoss() {
     return "the restore lost %d acknowledged appends%s"
         .formatted(
             lostEvents.size(),
-            lostEvents.values().stream()
-                .min(Long::compare)
+            findOldestLossMicros()
                 .map(micros -> ", the oldest from " + Instant.ofEpochMilli(micros / 1_000))
                 .orElse(""));
   }

@@ -99,8 +99,8 @@ record LogCheck(ArchiveSession session, int group, ReplicatedLog log, MetadataSe
     if (ArchiveRules.hasUncheckedStart(readMetadata())) {
       throw new IOException(
           "the disks may be old images, and the log has no entry in common with the archive. If"
-              + " the disks are current, run `surety archive disable`, enable the archive again"
-              + " and resume the providers. If they are images, start every node on an empty data directory with"
+              + " the disks are current, run `surety archive disable`, resume the providers"
+              + " and enable the archive again. If they are images, start every node on an empty data directory with"
               + " --restore-from");
     }
     return true;

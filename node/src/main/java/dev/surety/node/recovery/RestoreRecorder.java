@@ -166,7 +166,7 @@ public final class RestoreRecorder {
                     LOG.atWarn()
                         .addKeyValue("nodes", String.join(",", startIds.keySet()))
                         .log(
-                            "Every provider is paused, because these nodes cannot prove that their disks are current. If they are, run `surety providers resume NAME` for each provider. If they are images, restart the nodes with --restore");
+                            "Every provider is paused, because these nodes cannot prove that their disks are current. If they are, run `surety providers resume NAME` for each provider. If they are images, start empty nodes with --restore-from if the cluster had an archive, and otherwise restart these with --restore");
                   }
                 });
   }

@@ -434,6 +434,7 @@ components:
           required: [loss_reason, groups]
           properties:
             loss_reason: {type: [string, "null"], description: Why it lost history whatever is declared}
+            paused_providers: {type: array, description: Those that were paused before it, items: {type: object, required: [name], properties: {name: {type: string}}}}
             groups: {$ref: "#/components/schemas/EndTimes"}
     Cluster:
       type: object

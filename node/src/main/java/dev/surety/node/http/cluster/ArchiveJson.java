@@ -55,6 +55,11 @@ final class ArchiveJson {
       ArchiveRestore restore = metadata.getArchiveRestore();
       json.writeObjectFieldStart("restore");
       writeCuts(json, History.parseFrom(restore.getHistory()), restore.getLossReason());
+      Json.writeObjects(
+          json,
+          "paused_providers",
+          restore.getPausedProvidersList(),
+          (item, name) -> item.writeStringField("name", name));
       json.writeEndObject();
     }
   }

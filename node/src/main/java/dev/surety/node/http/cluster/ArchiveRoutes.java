@@ -107,10 +107,26 @@ public final class ArchiveRoutes {
           }
           if (newest != null && !metadata.hasArchive()) {
             requireNotReplaced(archive, newest, metadata);
+            requireDisabled(archive, newest, metadata);
           }
           archive.probeStore();
           return command;
         });
+  }
+
+  /** A new history would replace one that may be newer than the disks. */
+  private static void requireDisabled(Archive archive, History newest, ClusterMetadata metadata)
+      throws IOException {
+    if (metadata.getUnmarkedArchivesList().stream()
+            .noneMatch(settings -> settings.getRequestId().equals(newest.getRequestId()))
+        && !archive.isDisabled(newest.getNumber())) {
+      throw new ApiException(
+          409,
+          ("url: this cluster began an archive there at %s, and these disks have no record of its"
+                  + " end. If they are old copies, start empty nodes with --restore-from. Otherwise"
+                  + " use an empty directory or prefix")
+              .formatted(Instant.ofEpochMilli(newest.getCreationTimeMs())));
+    }
   }
 
   /** A restored cluster has the id of the old one, whose next history would fence it. */
