@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.surety.archive.proto.ArchiveObject.ContentCase;
 import dev.surety.archive.proto.Base;
 import dev.surety.archive.proto.Batch;
+import dev.surety.archive.proto.Chunk;
 import dev.surety.archive.proto.Cut;
 import dev.surety.archive.proto.Disabled;
 import dev.surety.archive.proto.History;
@@ -46,6 +47,11 @@ public final class Archive implements AutoCloseable {
    */
   public record Verification(
       History plan, Map<Integer, Base> bases, long baseBytes, long entryCount, long entryBytes) {}
+
+  /** Reads what a restore would start from. */
+  public interface PlanReader<T> {
+    T readPlan(History plan, RestoreReader reader) throws IOException;
+  }
 
   private record RunId(long historyNumber, long runNumber) {}
 
@@ -266,19 +272,38 @@ public final class Archive implements AutoCloseable {
 
   /** Reads and checks every object that a restore to {@code until} needs. Writes nothing. */
   public Verification verifyRestore(@Nullable Instant until) throws IOException {
-    StoredHistory newest = histories.readNewest();
-    return newest.retryAfterDeletion(_ -> verifyPlan(histories.planRestore(newest, until)));
+    return verifyBases(
+        until,
+        (plan, reader) -> {
+          var sizes = new LongSummaryStatistics();
+          reader.readEntries(
+              plan.getGroupsList(), (_, entry) -> sizes.accept(entry.getData().size()));
+          Map<Integer, Base> bases = new TreeMap<>();
+          plan.getGroupsList().forEach(group -> bases.put(group, reader.getBase(group)));
+          long baseBytes =
+              bases.values().stream()
+                  .flatMap(base -> BaseSnapshots.listChunks(base).stream())
+                  .mapToLong(Chunk::getSize)
+                  .sum();
+          return new Verification(plan, bases, baseBytes, sizes.getCount(), sizes.getSum());
+        });
   }
 
-  private Verification verifyPlan(History plan) throws IOException {
-    RestoreReader reader = openReader(plan);
-    Map<Integer, Base> bases = new TreeMap<>();
-    plan.getGroupsList().forEach(group -> bases.put(group, reader.getBase(group)));
-    long baseBytes = new BaseSnapshots(context).verifyBases(bases.values());
-    listRuns(readHistory(plan.getParentNumber()));
-    var sizes = new LongSummaryStatistics();
-    reader.readEntries(plan.getGroupsList(), (_, entry) -> sizes.accept(entry.getData().size()));
-    return new Verification(plan, bases, baseBytes, sizes.getCount(), sizes.getSum());
+  /**
+   * Checks every object that a restore to {@code until} needs, except the log, which {@code
+   * logReader} checks by reading it. That is repeated if the retention has deleted an object.
+   */
+  public <T> T verifyBases(@Nullable Instant until, PlanReader<T> logReader) throws IOException {
+    StoredHistory newest = histories.readNewest();
+    return newest.retryAfterDeletion(
+        _ -> {
+          History plan = histories.planRestore(newest, until);
+          RestoreReader reader = openReader(plan);
+          new BaseSnapshots(context)
+              .verifyBases(plan.getGroupsList().stream().map(reader::getBase).toList());
+          listRuns(readHistory(plan.getParentNumber()));
+          return logReader.readPlan(plan, reader);
+        });
   }
 
   /**

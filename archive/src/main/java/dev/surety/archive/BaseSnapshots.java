@@ -178,12 +178,10 @@ record BaseSnapshots(ArchiveContext context) {
     return target;
   }
 
-  /** Reads and checks every chunk of {@code bases}, and returns their total size. */
-  long verifyBases(Collection<Base> bases) throws IOException {
+  /** Reads and checks every chunk of {@code bases}. */
+  void verifyBases(Collection<Base> bases) throws IOException {
     List<Chunk> chunks = bases.stream().flatMap(base -> listChunks(base).stream()).toList();
-    return context.mapConcurrently(chunks, chunk -> readChunk(chunk).length).stream()
-        .mapToLong(size -> size)
-        .sum();
+    context.mapConcurrently(chunks, chunk -> readChunk(chunk).length);
   }
 
   private byte[] readChunk(Chunk chunk) throws IOException {

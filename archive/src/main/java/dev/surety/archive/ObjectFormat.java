@@ -2,8 +2,10 @@ package dev.surety.archive;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.UnsafeByteOperations;
 import dev.surety.archive.proto.ArchiveObject;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -42,7 +44,11 @@ final class ObjectFormat {
               .formatted(key, version, VERSION));
     }
     try {
-      return ArchiveObject.parser().parseFrom(bytes, HEADER_BYTES, bytes.length - HEADER_BYTES);
+      CodedInputStream input =
+          UnsafeByteOperations.unsafeWrap(bytes, HEADER_BYTES, bytes.length - HEADER_BYTES)
+              .newCodedInput();
+      input.enableAliasing(true);
+      return ArchiveObject.parser().parseFrom(input);
     } catch (InvalidProtocolBufferException e) {
       throw ArchiveException.createDamaged("object " + key + " is invalid: " + e.getMessage());
     }

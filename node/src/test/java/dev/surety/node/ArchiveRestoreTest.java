@@ -92,6 +92,7 @@ class ArchiveRestoreTest {
       cluster.checkEvents("a");
       assertThat(getMetadata().getTokensList()).singleElement().matches(it -> !it.getUnconfirmed());
       assertThat(getMetadata().getConfiguration().getRecoveryCount()).isEqualTo(round);
+      assertThat(getMetadata().getConfiguration().getUnprovedStartCount()).isZero();
       assertThat(callAdmin(AdminClient::getArchive).at("/restore/paused_providers"))
           .hasSize(round - 1);
       assertThatThrownBy(() -> callAdmin(admin -> admin.setProviderPaused("payments", null, false)))

@@ -163,8 +163,18 @@ public final class ArchiveRestorer implements ControllerRunner.Creator, AutoClos
             (new TreeMap<>(recovery.getSurvivorDiskIdsMap()) + describeSource(source))
                 .getBytes(StandardCharsets.UTF_8));
     try (Archive archive = Archive.openArchive(source.getUrl(), PARALLELISM)) {
-      History history = continueArchive(archive, source, requestId.toString());
-      ArchivedCluster archived = ArchivedCluster.readCluster(archive, history);
+      Instant until = source.hasUntilMs() ? Instant.ofEpochMilli(source.getUntilMs()) : null;
+      // A restore that cannot succeed fences nothing.
+      ArchivedGroups groups = archive.verifyBases(until, ArchivedGroups::readGroups);
+      checkPartitionCount(groups.plan());
+      History history =
+          source.getTestCopy()
+              ? groups.plan()
+              : archive.restoreHistory(requestId.toString(), until, ByteString.EMPTY);
+      if (!groups.hasCutsOf(history)) {
+        groups = ArchivedGroups.readGroups(history, archive.openReader(history));
+      }
+      ArchivedCluster archived = ArchivedCluster.readCluster(archive, history, groups);
       long retentionMs = archived.metadata().getArchive().getRetentionMs();
       return ArchiveRules.createRestored(
           archived.metadata(),
@@ -194,18 +204,13 @@ public final class ArchiveRestorer implements ControllerRunner.Creator, AutoClos
     return source.getUrl() + " " + source.getUntilMs();
   }
 
-  /** A restore that cannot succeed fences nothing. */
-  private History continueArchive(Archive archive, RestoreSource source, String requestId)
-      throws IOException {
-    Instant until = source.hasUntilMs() ? Instant.ofEpochMilli(source.getUntilMs()) : null;
-    History plan = archive.verifyRestore(until).plan();
+  private void checkPartitionCount(History plan) {
     Integer partitionCount = options.partitionCount();
     if (partitionCount != null && partitionCount != plan.getGroupsCount() - 1) {
       throw new IllegalArgumentException(
           "--partitions is %d, but the archive has %d and the count cannot change"
               .formatted(partitionCount, plan.getGroupsCount() - 1));
     }
-    return source.getTestCopy() ? plan : archive.restoreHistory(requestId, until, ByteString.EMPTY);
   }
 
   /** Once the partitions have started, an empty replica catches up from the others instead. */

@@ -1,30 +1,18 @@
 package dev.surety.node.archive;
 
 import dev.surety.archive.Archive;
-import dev.surety.archive.RestoreReader;
 import dev.surety.archive.proto.Cut;
 import dev.surety.archive.proto.History;
-import dev.surety.core.apply.ConfigurationApplier;
 import dev.surety.core.metadata.Groups;
-import dev.surety.core.metadata.MetadataRules;
-import dev.surety.node.cluster.MetadataReplica;
-import dev.surety.node.storage.StorageFiles;
 import dev.surety.protocol.ClusterConfiguration;
 import dev.surety.protocol.ClusterMetadata;
-import dev.surety.protocol.Command;
-import dev.surety.protocol.CommandBatch;
 import dev.surety.protocol.FeatureVersions;
-import dev.surety.protocol.MetadataCommand;
-import dev.surety.protocol.MetadataResponse;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 
 /**
  * The cluster as a history's cuts describe it.
@@ -39,40 +27,11 @@ public record ArchivedCluster(
   private static final Comparator<ClusterConfiguration> AGE_ORDER =
       Comparator.comparingLong(ClusterConfiguration::getVersion);
 
-  /** Reads every entry after the bases. Blocks, and writes nothing to the archive. */
-  public static ArchivedCluster readCluster(Archive archive, History plan) throws IOException {
-    RestoreReader reader = archive.openReader(plan);
-    ClusterMetadata.Builder metadata = readMetadataBase(reader).toBuilder();
-    Map<Integer, ClusterConfiguration> configurations = new TreeMap<>();
-    for (int group : plan.getGroupsList()) {
-      configurations.put(
-          group, ClusterConfiguration.parseFrom(reader.getBase(group).getAttributes()));
-    }
-    reader.readEntries(
-        plan.getGroupsList(),
-        (group, entry) -> {
-          if (group == Groups.METADATA) {
-            MetadataResponse response =
-                MetadataRules.applyCommand(
-                    metadata.build(), MetadataCommand.parseFrom(entry.getData()));
-            if (response.hasMetadata()) {
-              metadata.clear().mergeFrom(response.getMetadata());
-            }
-            return;
-          }
-          for (Command command : CommandBatch.parseFrom(entry.getData()).getCommandsList()) {
-            if (command.hasConfigure()) {
-              // The command has only the accounts that differ from the partition's.
-              configurations.computeIfPresent(
-                  group,
-                  (_, old) ->
-                      Objects.requireNonNullElse(
-                          ConfigurationApplier.findNextConfiguration(old, command.getConfigure()),
-                          old));
-            }
-          }
-        });
-    configurations.put(Groups.METADATA, metadata.getConfiguration());
+  /** Blocks, and writes nothing to the archive. {@code groups} has the cuts of {@code plan}. */
+  public static ArchivedCluster readCluster(Archive archive, History plan, ArchivedGroups groups)
+      throws IOException {
+    ClusterMetadata.Builder metadata = groups.metadata().toBuilder();
+    Map<Integer, ClusterConfiguration> configurations = groups.configurations();
     ClusterConfiguration newest = Collections.max(configurations.values(), AGE_ORDER);
     FeatureVersions.requireSupported("The archive", newest.getFeatureVersion());
 
@@ -118,16 +77,6 @@ public record ArchivedCluster(
               long timeMs = Math.min(cut.getTimeMs(), limit.getTimeMs());
               dated.putCuts(group, cut.toBuilder().setTimeMs(timeMs).build());
             });
-  }
-
-  private static ClusterMetadata readMetadataBase(RestoreReader reader) throws IOException {
-    Path directory = Files.createTempDirectory("surety-metadata");
-    try {
-      reader.downloadBase(Groups.METADATA, directory);
-      return MetadataReplica.readSnapshot(directory);
-    } finally {
-      StorageFiles.deleteDirectory(directory);
-    }
   }
 
   /** An earlier restore counts too, if it ended before its metadata was archived. */

@@ -207,8 +207,14 @@ public record ReplicaStorage(LogStore store, GroupLog log, SnapshotStore snapsho
     DurableFiles.syncPath(target);
     snapshots.finishSave(
         LogPositions.of(term, index), Voters.newBuilder().addAllNodeIds(voterIds).build());
+    var disk = store.describeDisk();
+    // The files are new, so this start is not on an image.
     log.updateState(
-        state -> state.setTerm(term).setCheckedDamageId(store.describeDisk().damageId()));
+        state ->
+            state
+                .setTerm(term)
+                .setCheckedDamageId(disk.damageId())
+                .setCheckedWitnessId(disk.marker().getWitnessId()));
   }
 
   private void saveSnapshot(String soleVoterId, LogPosition position, LogListener listener)

@@ -7,6 +7,7 @@ import dev.surety.core.metadata.MetadataRules;
 import dev.surety.node.archive.ArchiveRestorer;
 import dev.surety.node.archive.ArchiveStatus;
 import dev.surety.node.archive.ArchivedCluster;
+import dev.surety.node.archive.ArchivedGroups;
 import dev.surety.node.http.ApiContext;
 import dev.surety.node.http.ApiException;
 import dev.surety.node.http.Exchange;
@@ -194,8 +195,10 @@ public final class ArchiveRoutes {
                 metadata.getArchive().getUrl(),
                 archive -> {
                   Archive.Verification objects = archive.verifyRestore(null);
+                  History plan = objects.plan();
+                  ArchivedGroups groups = ArchivedGroups.readGroups(plan, archive.openReader(plan));
                   return new Verified(
-                      objects, ArchivedCluster.readCluster(archive, objects.plan()).lossReason());
+                      objects, ArchivedCluster.readCluster(archive, plan, groups).lossReason());
                 })
             .whenComplete((_, _) -> isVerifying.set(false)),
         (json, verified) -> {
