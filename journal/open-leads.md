@@ -10,7 +10,7 @@ Model testers named these. None is reproduced on real processes unless it says s
 | Effects | By reading: a pull request that 0.2.0 opened on the same branch at the time of a GitHub doubt keeps it open, because its marker has no branch |
 | Audit and chaos | [The long runs](audit.md#runs-22-to-24-on-oversubscribed-cores) failed on oversubscribed cores. All three scenarios and the four chaos seeds then passed with a higher priority. A starved mock is the likely but unproved cause of 10 wrong effects and 12 floods. The audit's mocks cannot tell how long a request waited in the kernel |
 | Repin | `providers repin` moves every outdated doubt of an account, also those that began under a secret of another account. A [restore](withheld-work.md) no longer calls for it |
-| Archive | The metadata's rules for it are in no simulation. `checked_start_count` has two node tests, and no tester has tried it. The seeded replicas of a restore count as an unproved start, which is harmless but not intended. Aborts do not wait for the check of old images |
+| Archive | The metadata's rules for it are in no simulation. Aborts do not wait for the check of old images |
 | Effects | The exhaustive exploration does not cover `Rule.UNCONFIRMED_RESENDS`. The simulation and a mutant do |
 | Chaos | Seed 55930762 failed once, because its processes exited on SIGHUP. It was not repeated |
 | Restore | One run of 0.3.0 logged a `RejectedExecutionException` |

@@ -49,7 +49,8 @@ public final class ArchiveException extends IOException {
         Reason.FENCED,
         "the archive is fenced at "
             + key
-            + ": a restored cluster or a later process of this node continues it");
+            + ": a restored cluster or a later process of this node continues it. If neither runs,"
+            + " these disks are old: start every node on an empty data directory with --restore-from");
   }
 
   static ArchiveException createRefused(String message) {

@@ -428,6 +428,25 @@ class ArchiveRestoreTest {
     assertThat(getMetadata().getConfiguration().getLossyRecoveryCount()).isOne();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void exitsOnCopiedDisksUntilTheOperatorChoosesARestore(boolean isExact) throws Exception {
+    startArchived("a");
+    appendArchivedEvents();
+    cluster.stopAll();
+    cluster.runScript("cp -a a copy && rm -r a && mv copy a");
+    cluster.startNode("a");
+    takeFailure(cluster, "--restore-from " + url);
+    if (isExact) {
+      restoreCluster("a");
+    } else {
+      startNodes(new String[] {"a"}, "--restore");
+    }
+
+    cluster.checkEvents("a");
+    assertThat(getMetadata().getConfiguration().getLossyRecoveryCount()).isEqualTo(isExact ? 0 : 1);
+  }
+
   @Test
   void adoptsAConfigurationThatOnlyAPartitionHasArchived() throws Exception {
     startArchived("a");

@@ -15,6 +15,7 @@ import dev.surety.protocol.Rule;
 import dev.surety.raft.RestoreRecord;
 import dev.surety.raft.consensus.LogPositions;
 import dev.surety.raft.node.RaftNode;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
@@ -31,12 +32,14 @@ public final class RestoreRecorder {
 
   private static final Duration MEMBER_TIMEOUT = Duration.ofSeconds(10);
 
+  private final String nodeId;
   private final RaftNode raft;
   private final MetadataClient metadata;
   private final ClusterView view;
   private CompletableFuture<?> submission = CompletableFuture.completedFuture(null);
 
-  public RestoreRecorder(RaftNode raft, MetadataClient metadata, ClusterView view) {
+  public RestoreRecorder(String nodeId, RaftNode raft, MetadataClient metadata, ClusterView view) {
+    this.nodeId = nodeId;
     this.view = view;
     this.raft = raft;
     this.metadata = metadata;
@@ -111,7 +114,7 @@ public final class RestoreRecorder {
   }
 
   /** Called on the supervisor thread. Does not block. */
-  public void submitRestores() {
+  public void submitRestores() throws IOException {
     Map<String, Long> diskIds = raft.getUnrecordedRestores();
     if (!submission.isDone()) {
       return;
@@ -120,8 +123,19 @@ public final class RestoreRecorder {
       submitUnprovedStarts();
       return;
     }
+    ClusterMetadata current = metadata.getMetadata();
+    if (current.getArchive().getHistoryNumber() > 0 && !raft.isDeclaredRestored()) {
+      if (diskIds.containsKey(nodeId)) {
+        throw new IOException(
+            ("most disks of a group are copies, and a recovery from them would end the archive. For"
+                    + " an exact restore, start every node on an empty data directory with"
+                    + " --restore-from %s. To lose history instead, start with --restore")
+                .formatted(current.getArchive().getUrl()));
+      }
+      return;
+    }
     RecordRestore.Builder command =
-        RecordRestore.newBuilder().putAllDiskIds(diskIds).setNewestMetadata(metadata.getMetadata());
+        RecordRestore.newBuilder().putAllDiskIds(diskIds).setNewestMetadata(current);
     for (NodeStatus node : view.listReachable()) {
       // Otherwise each group with a further node would record the same restore again.
       if (node.getHasUncheckedDisk()

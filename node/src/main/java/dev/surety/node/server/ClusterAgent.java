@@ -255,7 +255,7 @@ public final class ClusterAgent implements AutoCloseable {
     registrations = new RegistrationUpdater(nodeId, view, metadata);
 
     copy.addListener(next -> partitions.applyMetadata(next, router));
-    restores = new RestoreRecorder(raft, metadata, view);
+    restores = new RestoreRecorder(options.getNodeId(), raft, metadata, view);
     copy.addListener(usedCounts::recordCount);
     copy.addListener(restores::applyMetadata);
   }

@@ -78,6 +78,7 @@ public final class RaftNode implements AutoCloseable {
   private final Map<String, Replica> replicas = new ConcurrentHashMap<>();
   private volatile String clusterId = "";
   private volatile Predicate<String> hasHungDisk = _ -> false;
+  private final boolean isDeclaredRestored;
   private volatile RestoreRecord restores = RestoreRecord.NONE;
   private final Path snapshotsDirectory;
   private final LogStore store;
@@ -110,6 +111,7 @@ public final class RaftNode implements AutoCloseable {
           new ThreadPoolExecutor.DiscardPolicy());
 
   private RaftNode(RaftNodeOptions options) throws IOException {
+    isDeclaredRestored = options.disk().isRestored();
     SnapshotPolicy policy = options.snapshots();
     int segmentBytes =
         Math.clamp(
@@ -211,6 +213,11 @@ public final class RaftNode implements AutoCloseable {
   }
 
   /** Requires that {@code record} is durable, and known to this node's state machines. */
+  /** Whether the operator has said that the directory is a copy, for this start. */
+  public boolean isDeclaredRestored() {
+    return isDeclaredRestored;
+  }
+
   public void setRestoreRecord(RestoreRecord record) {
     restores = record;
   }
