@@ -20,6 +20,7 @@ import io.netty.handler.codec.http.HttpVersion;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -30,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 /** One exchange, from the wait for a connection to its evidence. Confined to one event loop. */
 final class ActiveCall implements ConnectionPool.Waiter, PooledConnection.ResponseListener {
   static final int MAX_RESPONSE_BYTES = 8 << 20;
+
+  /** Parsing a larger body on the event loop would delay every partition of that loop. */
+  private static final int MAX_INLINE_PARSE_BYTES = 32 << 10;
 
   private static final Pattern KEEP_ALIVE_TIMEOUT = Pattern.compile("(?i)\\btimeout=(\\d{1,9})");
   private static final Set<EvidenceKind> NEGATIVE_KINDS =
@@ -75,7 +79,7 @@ final class ActiveCall implements ConnectionPool.Waiter, PooledConnection.Respon
     this.endpoint = endpoint;
     this.exchange = exchange;
     this.onEvidence = onEvidence;
-    reservation = new ReplyReservation(pool.getBudgets());
+    reservation = new ReplyReservation(pool.getBudgets(), call.id().stream());
     lease = new SendLease(call, clock, killDeadlines);
     startNs = clock.getMonotonicNs();
   }
@@ -92,6 +96,11 @@ final class ActiveCall implements ConnectionPool.Waiter, PooledConnection.Respon
             () -> failCall("call_timeout of " + timeoutMs + "ms elapsed"),
             timeoutMs,
             TimeUnit.MILLISECONDS);
+  }
+
+  @Override
+  public String getStream() {
+    return call.id().stream();
   }
 
   @Override
@@ -197,17 +206,22 @@ final class ActiveCall implements ConnectionPool.Waiter, PooledConnection.Respon
       failCall(
           "the body of the HTTP %d response exceeds %d bytes"
               .formatted(response.status().code(), MAX_RESPONSE_BYTES));
-    } else if (!readingPaused && !reservation.tryAdmit(response, responseBody.readableBytes())) {
+    } else if (!readingPaused && !tryAdmitBody(response)) {
       setReadingPaused(true);
       awaitMemory(response);
     }
+  }
+
+  private boolean tryAdmitBody(HttpResponse response) {
+    return reservation.tryAdmit(
+        response, Objects.requireNonNull(responseBody).readableBytes(), clock.getMonotonicNs());
   }
 
   private void awaitMemory(HttpResponse response) {
     if (finished) {
       return;
     }
-    if (reservation.tryAdmit(response, Objects.requireNonNull(responseBody).readableBytes())) {
+    if (tryAdmitBody(response)) {
       setReadingPaused(false);
     } else {
       eventLoop.schedule(
@@ -240,13 +254,28 @@ final class ActiveCall implements ConnectionPool.Waiter, PooledConnection.Respon
     if (!markFinished()) {
       return;
     }
-    Evidence evidence = readEvidence(response);
-    if (!reusable || connection == null) {
-      reportAfterAbort(evidence);
-      return;
+    boolean isReused = reusable && connection != null;
+    if (isReused) {
+      Objects.requireNonNull(connection).releaseAfterRead(parseKeepAliveSeconds(response));
     }
-    connection.releaseAfterRead(parseKeepAliveSeconds(response));
-    onEvidence.accept(evidence);
+    Consumer<Evidence> report =
+        evidence -> {
+          reservation.close();
+          if (isReused) {
+            onEvidence.accept(evidence);
+          } else {
+            reportAfterAbort(evidence);
+          }
+        };
+    int bodyBytes = responseBody == null ? 0 : responseBody.readableBytes();
+    if (bodyBytes <= MAX_INLINE_PARSE_BYTES) {
+      report.accept(readEvidence(response));
+    } else {
+      CompletableFuture.supplyAsync(
+              () -> readEvidence(response),
+              pool.getBudgets().replyParser.createExecutor(getStream(), bodyBytes))
+          .thenAccept(evidence -> eventLoop.execute(() -> report.accept(evidence)));
+    }
   }
 
   /** Returns -1 if the response announces no idle timeout. */
@@ -259,6 +288,7 @@ final class ActiveCall implements ConnectionPool.Waiter, PooledConnection.Respon
     return timeout.find() ? Integer.parseInt(timeout.group(1)) : -1;
   }
 
+  /** May run on any thread, once the call has finished. */
   private Evidence readEvidence(HttpResponse response) {
     int status = response.status().code();
     try {
@@ -303,6 +333,7 @@ final class ActiveCall implements ConnectionPool.Waiter, PooledConnection.Respon
 
   private void failCall(String message) {
     if (markFinished()) {
+      reservation.close();
       pool.removeWaiter(this);
       reportAfterAbort(
           EvidenceMessages.createEvidence(
@@ -335,7 +366,6 @@ final class ActiveCall implements ConnectionPool.Waiter, PooledConnection.Respon
     }
     boolean first = !finished;
     finished = true;
-    reservation.releaseMemory();
     if (readingPaused) {
       setReadingPaused(false);
     }

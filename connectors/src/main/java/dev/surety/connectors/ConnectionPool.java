@@ -1,18 +1,23 @@
 package dev.surety.connectors;
 
 import dev.surety.core.port.Clock;
+import dev.surety.core.share.StreamShares;
+import dev.surety.protocol.BudgetReservation;
 import io.netty.channel.Channel;
 import io.netty.util.concurrent.Future;
 import java.util.ArrayDeque;
-import java.util.LinkedHashSet;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One event loop's connections to one origin. The most recently used connection is reused first,
- * since it is the least likely to have been closed by the provider.
+ * since it is the least likely to have been closed by the provider. Each stream has a {@linkplain
+ * StreamShares share} of them.
  */
 final class ConnectionPool {
+  /** The reserve of the streams' shares comes on top. */
   private static final int MAX_CONNECTION_COUNT = 1024;
+
   private static final int MAX_CONNECTING_COUNT = 64;
 
   /** A handshake costs as much CPU as ten calls or more. See journal/tls-handshakes.md. */
@@ -25,6 +30,8 @@ final class ConnectionPool {
 
   /** Receives exactly one of the two calls, unless it is removed first. */
   interface Waiter {
+    String getStream();
+
     /** Returns false if the waiter has ended without writing to {@code connection}. */
     boolean tryUseConnection(PooledConnection connection);
 
@@ -37,7 +44,10 @@ final class ConnectionPool {
   private final Endpoint.Origin origin;
   private final long idleTimeoutNs;
   private final ArrayDeque<PooledConnection> idleConnections = new ArrayDeque<>();
-  private final LinkedHashSet<Waiter> waiters = new LinkedHashSet<>();
+  private final ConnectionWaiters waiters = new ConnectionWaiters();
+  private final StreamShares shares = new StreamShares();
+  private final BudgetReservation descriptors = new BudgetReservation("connection_pool");
+  private int busyCount;
   private int openCount;
   private int connectingCount;
 
@@ -64,15 +74,12 @@ final class ConnectionPool {
   }
 
   void acquireConnection(Waiter waiter, long nowNs) {
-    while (!idleConnections.isEmpty()) {
-      PooledConnection connection = idleConnections.removeLast();
-      if (connection.isOpen() && !connection.isExpired(nowNs)) {
-        if (!waiter.tryUseConnection(connection)) {
-          idleConnections.addLast(connection);
-        }
-        return;
+    PooledConnection idle = hasShare(waiter.getStream()) ? pollIdleConnection(nowNs) : null;
+    if (idle != null) {
+      if (!tryAssign(idle, waiter)) {
+        idleConnections.addLast(idle);
       }
-      connection.close();
+      return;
     }
     if (waiters.size() == MAX_WAITER_COUNT) {
       waiter.onConnectionFailure(MAX_WAITER_COUNT + " calls already wait for a connection");
@@ -90,15 +97,13 @@ final class ConnectionPool {
 
   /** {@code keepAliveSeconds} is the idle timeout that the provider announced, or negative. */
   void releaseConnection(PooledConnection connection, int keepAliveSeconds) {
+    endUse(connection);
     if (!connection.isOpen()) {
       return;
     }
-    // If each overdue call closed a connection, a backlog would cost one handshake for each call.
-    while (!waiters.isEmpty()) {
-      if (waiters.removeFirst().tryUseConnection(connection)) {
-        return;
-      }
-      preconnectEndNs = clock.getMonotonicNs() + PRECONNECT_NS;
+    if (tryServeWaiter(connection)) {
+      serveWaiters();
+      return;
     }
     long maxIdleNs =
         keepAliveSeconds < 0
@@ -108,13 +113,86 @@ final class ConnectionPool {
     idleConnections.addLast(connection);
   }
 
+  private @Nullable PooledConnection pollIdleConnection(long nowNs) {
+    while (!idleConnections.isEmpty()) {
+      PooledConnection connection = idleConnections.removeLast();
+      if (connection.isOpen() && !connection.isExpired(nowNs)) {
+        return connection;
+      }
+      connection.close();
+    }
+    return null;
+  }
+
+  /** Gives the idle connections to the streams whose shares have grown, and opens more. */
+  private void serveWaiters() {
+    while (findNextWaiter() != null) {
+      PooledConnection idle = pollIdleConnection(clock.getMonotonicNs());
+      if (idle == null) {
+        openConnections();
+        return;
+      }
+      if (!tryServeWaiter(idle)) {
+        idleConnections.addLast(idle);
+      }
+    }
+  }
+
+  private boolean tryServeWaiter(PooledConnection connection) {
+    // If each overdue call closed a connection, a backlog would cost one handshake for each call.
+    for (Waiter waiter; (waiter = findNextWaiter()) != null; ) {
+      waiters.remove(waiter);
+      if (tryAssign(connection, waiter)) {
+        return true;
+      }
+      preconnectEndNs = clock.getMonotonicNs() + PRECONNECT_NS;
+    }
+    return false;
+  }
+
+  private boolean tryAssign(PooledConnection connection, Waiter waiter) {
+    // The connection can close within the write, so it counts before that.
+    connection.stream = waiter.getStream();
+    shares.addAmount(waiter.getStream(), 1);
+    busyCount++;
+    if (waiter.tryUseConnection(connection)) {
+      return true;
+    }
+    endUse(connection);
+    return false;
+  }
+
+  private void endUse(PooledConnection connection) {
+    if (connection.stream != null) {
+      shares.removeAmount(connection.stream, 1);
+      busyCount--;
+      connection.stream = null;
+    }
+  }
+
+  private @Nullable Waiter findNextWaiter() {
+    return waiters.size() == 0 ? null : waiters.findNext(this::hasShare);
+  }
+
+  private boolean hasShare(String stream) {
+    long heldCount = (long) openCount + connectingCount;
+    long freeCount = budgets.connections.getLimit() - budgets.connections.getUsed();
+    long descriptorCount = heldCount + Math.max(0, (freeCount - heldCount + 1) / 2);
+    return shares.admitsStream(stream, Math.min(getMaxCount(), descriptorCount) - busyCount - 1);
+  }
+
+  private long getMaxCount() {
+    return MAX_CONNECTION_COUNT + shares.getReserveAmount();
+  }
+
   /** Also passes descriptors from the pools with idle connections to those with waiters. */
   void closeIdleConnections(long nowNs) {
     while (!idleConnections.isEmpty()
         && (idleConnections.getFirst().isExpired(nowNs)
-            || !budgets.connections().hasCapacity(2L * openCount))) {
+            || !budgets.connections.hasCapacity(2L * openCount))) {
       idleConnections.removeFirst().close();
     }
+    serveWaiters();
     openSpareConnection(nowNs);
   }
 
@@ -130,7 +208,11 @@ final class ConnectionPool {
   }
 
   boolean isUnused() {
-    return openCount == 0 && connectingCount == 0 && waiters.isEmpty();
+    return openCount == 0 && connectingCount == 0 && waiters.size() == 0;
+  }
+
+  void close() {
+    descriptors.close();
   }
 
   private void openConnections() {
@@ -140,10 +222,10 @@ final class ConnectionPool {
   /** Leaves as many descriptors free as it holds, so that a slow origin cannot take them all. */
   private void openConnections(int minConnectingCount) {
     int maxConnectingCount = origin.tls() ? MAX_HANDSHAKE_COUNT : MAX_CONNECTING_COUNT;
-    while (connectingCount
-            < Math.min(Math.max(waiters.size(), minConnectingCount), maxConnectingCount)
-        && openCount + connectingCount < MAX_CONNECTION_COUNT
-        && budgets.connections().tryReserve(1, (long) openCount + connectingCount)) {
+    int neededCount = Math.max(findNextWaiter() == null ? 0 : waiters.size(), minConnectingCount);
+    while (connectingCount < Math.min(neededCount, maxConnectingCount)
+        && openCount + connectingCount < getMaxCount()
+        && descriptors.tryReserve(budgets.connections, 1, (long) openCount + connectingCount)) {
       connectingCount++;
       Future<Channel> channel = dialer.openChannel(origin);
       channel.addListener(
@@ -160,26 +242,33 @@ final class ConnectionPool {
   private void onConnected(Channel channel) {
     connectingCount--;
     openCount++;
-    channel.closeFuture().addListener(ignored -> onClosed());
-    releaseConnection(new PooledConnection(channel, this), -1);
+    var connection = new PooledConnection(channel, this);
+    channel.closeFuture().addListener(ignored -> onClosed(connection));
+    releaseConnection(connection, -1);
     openConnections();
   }
 
   private void onConnectFailed(Throwable error) {
     connectingCount--;
     preconnectEndNs = Long.MIN_VALUE;
-    budgets.connections().release(1);
-    if (!waiters.isEmpty()) {
-      waiters
-          .removeFirst()
-          .onConnectionFailure("cannot connect: " + ActiveCall.describeError(error));
+    descriptors.release(budgets.connections, 1);
+    Waiter waiter = findNextWaiter();
+    if (waiter != null) {
+      waiters.remove(waiter);
+      waiter.onConnectionFailure("cannot connect: " + ActiveCall.describeError(error));
     }
     openConnections();
   }
 
-  private void onClosed() {
+  private void onClosed(PooledConnection connection) {
     openCount--;
-    budgets.connections().release(1);
-    openConnections();
+    descriptors.release(budgets.connections, 1);
+    boolean wasBusy = connection.stream != null;
+    endUse(connection);
+    if (wasBusy) {
+      serveWaiters();
+    } else {
+      openConnections();
+    }
   }
 }

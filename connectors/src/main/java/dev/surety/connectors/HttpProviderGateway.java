@@ -262,6 +262,7 @@ public final class HttpProviderGateway implements ProviderGateway {
     localDeclarations.evictDefinitions();
     long nowNs = clock.getMonotonicNs();
     pools.values().forEach(pool -> pool.closeIdleConnections(nowNs));
+    pools.values().stream().filter(ConnectionPool::isUnused).forEach(ConnectionPool::close);
     pools.values().removeIf(ConnectionPool::isUnused);
   }
 }

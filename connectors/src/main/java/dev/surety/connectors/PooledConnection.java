@@ -39,6 +39,9 @@ final class PooledConnection extends ChannelInboundHandlerAdapter {
   private static final HttpDecoderConfig DECODER_CONFIG =
       new HttpDecoderConfig().setMaxHeaderSize(64 << 10);
 
+  /** The stream against whose share of the pool this connection counts, or null if it is idle. */
+  @Nullable String stream;
+
   private final Channel channel;
   private final ConnectionPool pool;
   private @Nullable ResponseListener listener;

@@ -3,16 +3,23 @@ package dev.surety.connectors;
 import dev.surety.core.memory.NodeMemory;
 import dev.surety.protocol.ResourceBudget;
 
-/**
- * What the gateways of all of a node's event loops share.
- *
- * @param connections counts descriptors; the others count bytes
- */
-public record ProviderBudgets(
-    ResourceBudget connections, ResourceBudget mediumReplies, ResourceBudget largeReplies) {
+/** What the gateways of all of a node's event loops share. */
+public final class ProviderBudgets {
+  /** Counts descriptors. */
+  final ResourceBudget connections;
+
+  final ReplyMemory mediumReplies;
+  final ReplyMemory largeReplies;
+  final FairExecutor replyParser = new FairExecutor("reply-parser", /* coresPerThread= */ 4);
+
+  private ProviderBudgets(NodeMemory memory, int connectionCount) {
+    connections = new ResourceBudget(connectionCount);
+    mediumReplies = new ReplyMemory(memory.mediumReplies);
+    largeReplies = new ReplyMemory(memory.largeReplies);
+  }
+
   public static ProviderBudgets of(NodeMemory memory, int connectionCount) {
-    return new ProviderBudgets(
-        new ResourceBudget(connectionCount), memory.mediumReplies, memory.largeReplies);
+    return new ProviderBudgets(memory, connectionCount);
   }
 
   /** Uses pools of its own, for a heap of {@code heapBytes}. */

@@ -1,6 +1,6 @@
 package dev.surety.connectors;
 
-import dev.surety.protocol.ResourceBudget;
+import dev.surety.protocol.BudgetReservation;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponse;
 import org.jspecify.annotations.Nullable;
@@ -19,15 +19,18 @@ final class ReplyReservation {
   private static final int BYTES_PER_BODY_BYTE = 3;
 
   private final ProviderBudgets budgets;
-  private @Nullable ResourceBudget reservedBudget;
+  private final String stream;
+  private final BudgetReservation reservation = new BudgetReservation("reply");
+  private @Nullable ReplyMemory reservedMemory;
   private long admittedBytes = MAX_SMALL_BYTES;
 
-  ReplyReservation(ProviderBudgets budgets) {
+  ReplyReservation(ProviderBudgets budgets, String stream) {
     this.budgets = budgets;
+    this.stream = stream;
   }
 
   /** Returns whether {@code response} may be read beyond {@code receivedBytes}. */
-  boolean tryAdmit(HttpResponse response, int receivedBytes) {
+  boolean tryAdmit(HttpResponse response, int receivedBytes, long nowNs) {
     if (receivedBytes <= admittedBytes) {
       return true;
     }
@@ -38,21 +41,26 @@ final class ReplyReservation {
             ? Math.clamp(
                 Long.parseLong(contentLength), receivedBytes, ActiveCall.MAX_RESPONSE_BYTES)
             : receivedBytes <= MAX_MEDIUM_BYTES ? MAX_MEDIUM_BYTES : ActiveCall.MAX_RESPONSE_BYTES;
-    ResourceBudget budget =
-        bodyBytes <= MAX_MEDIUM_BYTES ? budgets.mediumReplies() : budgets.largeReplies();
-    if (!budget.tryReserve(BYTES_PER_BODY_BYTE * bodyBytes)) {
+    ReplyMemory memory =
+        bodyBytes <= MAX_MEDIUM_BYTES ? budgets.mediumReplies : budgets.largeReplies;
+    if (!memory.tryReserve(reservation, stream, BYTES_PER_BODY_BYTE * bodyBytes, nowNs)) {
       return false;
     }
     releaseMemory();
-    reservedBudget = budget;
+    reservedMemory = memory;
     admittedBytes = bodyBytes;
     return true;
   }
 
-  void releaseMemory() {
-    if (reservedBudget != null) {
-      reservedBudget.release(BYTES_PER_BODY_BYTE * admittedBytes);
-      reservedBudget = null;
+  void close() {
+    releaseMemory();
+    reservation.close();
+  }
+
+  private void releaseMemory() {
+    if (reservedMemory != null) {
+      reservedMemory.release(reservation, stream, BYTES_PER_BODY_BYTE * admittedBytes);
+      reservedMemory = null;
     }
   }
 }

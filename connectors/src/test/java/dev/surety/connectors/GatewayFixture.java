@@ -65,15 +65,18 @@ final class GatewayFixture implements Clock, AutoCloseable {
   GatewayFixture(
       ConnectorRegistry registry, KillTimer killTimer, List<ProviderDefinition> localProviders)
       throws IOException {
+    this(
+        registry, killTimer, localProviders, ProviderBudgets.of(Long.MAX_VALUE, Integer.MAX_VALUE));
+  }
+
+  GatewayFixture(
+      ConnectorRegistry registry,
+      KillTimer killTimer,
+      List<ProviderDefinition> localProviders,
+      ProviderBudgets budgets)
+      throws IOException {
     this.registry = registry;
-    gateway =
-        new HttpProviderGateway(
-            context,
-            registry,
-            this,
-            ProviderBudgets.of(Long.MAX_VALUE, Integer.MAX_VALUE),
-            killTimer,
-            localProviders);
+    gateway = new HttpProviderGateway(context, registry, this, budgets, killTimer, localProviders);
   }
 
   /** Configures the provider from the entries of a YAML flow mapping. $URL is the server's. */

@@ -27,6 +27,12 @@ public final class StreamShares {
     return holding == null || holding.amount <= RESERVE_DIVISOR * remainingAmount;
   }
 
+  /** Returns the least {@code remainingAmount} with which {@link #admitsStream} is true. */
+  public long getHeadroom(String stream) {
+    Holding holding = holdings.get(stream);
+    return holding == null ? 0 : Math.ceilDiv(holding.amount, RESERVE_DIVISOR);
+  }
+
   /**
    * Returns the sum of what the streams have to leave free. If a limit is raised by this amount, a
    * stream that is alone reaches exactly the limit.
