@@ -75,6 +75,7 @@ final class DeliveryTracker {
       return;
     }
     delivery.returnCredit();
+    context.usage().recordDelivery(host.id.stream(), delivery.sentNs);
     if (resultError != null) {
       committer.handleInvalidResult(delivery, result, resultError);
     } else if (result.getStateNeeded()) {

@@ -30,6 +30,8 @@ final class NeighborLoad implements AutoCloseable {
   static final String LIMITED_PROVIDER = StandardMocks.REVIEWS;
   static final double LIMIT_PER_SECOND = Behavior.BALSA.requestsPerSecond();
 
+  static final Duration FAILURE_RAMP = Duration.ofSeconds(20);
+
   private static final int SLOW_EVENT_COUNT = 100;
   private static final int EFFECTS_PER_SLOW_EVENT = 1000;
   private static final double FAN_OUT_EVENTS_PER_SECOND = 2;
@@ -55,11 +57,12 @@ final class NeighborLoad implements AutoCloseable {
   private final List<Socket> sockets = new CopyOnWriteArrayList<>();
   private final List<Thread> threads = new ArrayList<>();
 
-  NeighborLoad(Testbed testbed, Duration duration) {
+  /** The load lasts for {@code duration}, and starts after {@code ramp}. */
+  NeighborLoad(Testbed testbed, Duration ramp, Duration duration) {
     this.testbed = testbed;
     this.duration = duration;
     client = testbed.getClient();
-    endMs = System.currentTimeMillis() + duration.toMillis();
+    endMs = System.currentTimeMillis() + ramp.plus(duration).toMillis();
     uncheckedStream = "unchecked-" + testbed.getStreamPrefix("noisy");
     largeData =
         '"'
@@ -88,7 +91,7 @@ final class NeighborLoad implements AutoCloseable {
               createFanOut(testbed.getStreamPrefix("noisy"), EFFECTS_PER_FAN_OUT_EVENT),
               FAN_OUT_EVENTS_PER_SECOND,
               duration);
-      case FAILING_TARGETS -> startFailingTargets();
+      case FAILING_TARGETS -> startBacklog();
       case LARGE_REPLIES ->
           startEffects(
               StreamFault.LARGE_REPLY,
@@ -148,15 +151,20 @@ final class NeighborLoad implements AutoCloseable {
         stream, EventData.RELAY_TYPE, "{" + EventData.formatEffect(provider, target, 0) + "}");
   }
 
-  /** The backlog makes healthy work wait for the limit during the whole measurement. */
-  private void startFailingTargets() {
-    testbed.startBurst(
+  /** The targets begin to fail one by one. All at once, they would be an outage of the provider. */
+  void startFailingTargets() {
+    testbed.startRun(
         index ->
             createEvent(
                 createFaultyStream(StreamFault.STATUS_503, "noisy-" + index),
                 LIMITED_PROVIDER,
                 "failing-" + index),
-        FAILING_STREAM_COUNT);
+        (double) FAILING_STREAM_COUNT / FAILURE_RAMP.toSeconds(),
+        FAILURE_RAMP);
+  }
+
+  /** Makes healthy work wait for the limit during the whole measurement. */
+  private void startBacklog() {
     String stream = testbed.getStreamPrefix("backlog");
     testbed.startBurst(
         index -> createEvent(stream, LIMITED_PROVIDER, "backlog-" + index % BACKLOG_TARGET_COUNT),

@@ -72,8 +72,16 @@ final class NoisyNeighborScenario {
     Latencies.measureFromSend(control.getRun(), control::getEffectMicros)
         .writeTo(caseReport, "without_neighbor");
 
-    TrackedRun tracked = startQuietStreams(duration);
-    try (var load = new NeighborLoad(testbed, duration)) {
+    Duration ramp =
+        neighbor == Neighbor.FAILING_TARGETS ? NeighborLoad.FAILURE_RAMP : Duration.ZERO;
+    TrackedRun tracked;
+    try (var load = new NeighborLoad(testbed, ramp, duration)) {
+      if (!ramp.isZero()) {
+        startQuietStreams(ramp);
+        load.startFailingTargets();
+        Waits.sleep(ramp);
+      }
+      tracked = startQuietStreams(duration);
       long endMicros = WallClock.getEpochMicros() + duration.toNanos() / 1000;
       countRetriesFrom(endMicros - duration.toNanos() / 2000);
       load.startLoad(neighbor);

@@ -32,15 +32,39 @@ class UsageApiTest extends NodeTestBase {
   }
 
   @Test
+  void countsProcessingAndCalls() throws Exception {
+    node.recordObligation("effects", "applied");
+    TestNode.waitUntil(
+        "the call is counted",
+        () -> api.get("/v1/usage?by=calls").json().findValuesAsText("stream").contains("effects"));
+
+    JsonNode usage = api.get("/v1/usage?by=processing&prefix=effects").json();
+    assertThat(usage.at("/streams/0/processing_seconds_per_second").asDouble()).isPositive();
+  }
+
+  @Test
+  void metricsNameOnlyHeavyStreamsAndEscapeTheirNames() throws Exception {
+    for (int index = 0; index < 10; index++) {
+      appendEvent("light-" + index, 0, "1");
+    }
+    appendEvent("a%22%7D%5Cb", 0, '"' + "x".repeat(500_000) + '"');
+
+    assertThat(
+            api.get("/metrics")
+                .body()
+                .lines()
+                .filter(line -> line.startsWith("surety_top_stream_bytes")))
+        .anyMatch(line -> line.contains("_per_second{stream=\"a\\\"}\\\\b\"} "))
+        .noneMatch(line -> line.contains("light-"));
+  }
+
+  @Test
   void refusesAnUnknownFigureAndALimitOutOfRange() throws Exception {
     assertThat(api.get("/v1/usage?by=size").problem(400).get("field").asText()).isEqualTo("by");
     assertThat(api.get("/v1/usage?limit=51").problem(400).get("field").asText()).isEqualTo("limit");
   }
 
   private void appendEvent(String stream, int id, String data) throws Exception {
-    api.post(
-            "/v1/streams/" + stream + "/events",
-            "{\"id\":\"" + id + "\",\"type\":\"noted\",\"data\":" + data + "}")
-        .json();
+    api.post("/v1/streams/" + stream + "/events", createEvent("e" + id, data)).json();
   }
 }

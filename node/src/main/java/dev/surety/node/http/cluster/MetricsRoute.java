@@ -2,6 +2,7 @@ package dev.surety.node.http.cluster;
 
 import dev.surety.core.obligation.EffectLatency;
 import dev.surety.core.schedule.ProviderStatus;
+import dev.surety.core.share.UsageFigure;
 import dev.surety.node.ProcessLimits;
 import dev.surety.node.http.ApiContext;
 import dev.surety.node.http.ClusterStatistics;
@@ -44,7 +45,7 @@ import java.util.function.ToDoubleFunction;
 
 /**
  * Serves Prometheus metrics. Configuration adds only the names of providers and processors as
- * labels.
+ * labels, and {@link UsageMetrics} those of a few streams.
  */
 public final class MetricsRoute {
   private static final String MEDIA_TYPE = "text/plain; version=0.0.4; charset=utf-8";
@@ -63,6 +64,7 @@ public final class MetricsRoute {
 
   // What the gauges read during a scrape.
   private ClusterStatistics statistics = new ClusterStatistics(0, Map.of());
+  private ClusterStatistics latestStatistics = statistics;
   private int missingPartitionCount;
   private NodeStatus status = NodeStatus.getDefaultInstance();
   private List<ProviderStatus> providerStatuses = List.of();
@@ -81,7 +83,7 @@ public final class MetricsRoute {
         Route.Access.READ,
         exchange ->
             exchange.whenComplete(
-                ClusterStatistics.collectStatistics(api)
+                ClusterStatistics.collectStatistics(api, UsageMetrics.MAX_STREAM_COUNT, "")
                     .thenApplyAsync(this::scrapeMetrics, Exchange.BACKGROUND),
                 text -> exchange.sendBody(MEDIA_TYPE, Buffer.buffer(text))));
   }
@@ -93,7 +95,13 @@ public final class MetricsRoute {
       registerNodeMeters();
       new ArchiveMetrics(api.backend(), registry).registerMeters();
       registry.getPrometheusRegistry().register((Collector) this::collectEffectLatency);
+      for (UsageFigure figure : UsageFigure.values()) {
+        registry
+            .getPrometheusRegistry()
+            .register((Collector) () -> UsageMetrics.collectFigure(figure, latestStatistics));
+      }
     }
+    latestStatistics = latest;
     // A partition that did not answer keeps its last figures, so that no counter decreases.
     Map<Integer, PartitionStatistics> partitions = new HashMap<>(statistics.partitions());
     partitions.putAll(latest.partitions());
