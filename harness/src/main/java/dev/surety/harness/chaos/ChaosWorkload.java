@@ -16,7 +16,7 @@ import java.util.random.RandomGenerator;
  */
 final class ChaosWorkload implements Workload {
   private static final int RELAY_STREAM_COUNT = 500;
-  private static final String RELAY_SUFFIX = "-relay";
+  static final String RELAY_SUFFIX = "-relay";
   private static final int TARGET_COUNT = 2;
   private static final int STATE_BYTES = 6_000;
 

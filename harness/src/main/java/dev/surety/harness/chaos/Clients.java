@@ -7,6 +7,8 @@ import dev.surety.harness.load.LoadGenerator;
 import dev.surety.harness.load.LoadRun;
 import dev.surety.harness.load.Workload;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The load and the probes of a run. They stop for a restore, and then use the restored cluster. */
@@ -21,11 +23,11 @@ final class Clients implements AutoCloseable {
   private final AppendHistory appends;
   private final Findings findings;
   private final Workload workload;
+  private final List<OutcomeProbe> outcomeProbes = new ArrayList<>();
   private @Nullable LoadGenerator generator;
   private @Nullable LoadRun load;
   private @Nullable ReadProbes probes;
   private int nextEventIndex;
-  private int historyCount;
 
   Clients(ChaosRun.Options options, String streamPrefix, AppendHistory appends, Findings findings) {
     this.options = options;
@@ -46,8 +48,15 @@ final class Clients implements AutoCloseable {
   /** Reads need not agree across a restore, so the probes take new streams. */
   synchronized void startClients(ClusterClient client) {
     generator = new LoadGenerator(client);
-    probes = new ReadProbes(client, streamPrefix + "/" + historyCount++, appends, findings);
+    String probePrefix = streamPrefix + "/" + outcomeProbes.size();
+    probes = new ReadProbes(client, probePrefix, appends, findings);
+    outcomeProbes.add(new OutcomeProbe(probePrefix, options.providers(), findings));
+    probes.startOutcomeProbe(outcomeProbes.getLast());
     startLoad(options.duration().plus(MAX_OVERRUN));
+  }
+
+  synchronized void checkRestoredOutcomes(ClusterClient restored) {
+    outcomeProbes.forEach(probe -> probe.checkRestore(restored::getJson));
   }
 
   /** Continues the workload where it has stopped. */

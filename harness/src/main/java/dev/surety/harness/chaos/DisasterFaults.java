@@ -12,7 +12,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.Random;
 
 /**
@@ -20,6 +19,7 @@ import java.util.Random;
  * of the run serving again.
  */
 final class DisasterFaults implements FaultInjector {
+  private static final List<Integer> ALL_INDEXES = List.of(0, 1, 2);
   private static final List<Integer> OTHER_NODE_COUNTS = List.of(1, 2, 3, 5);
 
   private final LocalCluster cluster;
@@ -80,22 +80,13 @@ final class DisasterFaults implements FaultInjector {
     stopCluster(cluster);
     procedure.startRestore();
     for (int count = 0; count < 2; count++) {
-      List<Integer> indexes = random.nextBoolean() ? List.of(0, 1, 2) : List.of(random.nextInt(3));
       boolean losesDisks = random.nextBoolean();
-      nodeFaults.waitUntilLive(indexes.getFirst());
-      sleepBetween(0, 3_000, random);
-      nodeFaults.restartCrashedNodes();
-      List<ManagedProcess> victims = indexes.stream().map(cluster.getNodes()::get).toList();
-      ManagedProcess.killAll(victims);
-      timeline.record(
-          "the restore loses the %s of %s"
-              .formatted(
-                  losesDisks ? "disks" : "processes",
-                  victims.stream().map(ManagedProcess::getName).toList()));
-      if (losesDisks) {
-        indexes.forEach(index -> Directories.deleteRecursively(cluster.getDataDirectory(index)));
+      for (int index : killStartingNodes(losesDisks ? "lost disk" : "SIGKILL", random)) {
+        if (losesDisks) {
+          Directories.deleteRecursively(cluster.getDataDirectory(index));
+        }
+        cluster.getNodes().get(index).start();
       }
-      victims.forEach(ManagedProcess::start);
     }
     nodeFaults.waitForRecovery();
     procedure.resumeWork(cluster);
@@ -187,7 +178,7 @@ final class DisasterFaults implements FaultInjector {
     }
     procedure.recordImageStart();
     timeline.record("every node starts from its image");
-    startAfterReboot(List.of(0, 1, 2));
+    startAfterReboot(ALL_INDEXES);
     if (isOld) {
       waitForExit(cluster, "a node on an old image");
     } else {
@@ -211,27 +202,31 @@ final class DisasterFaults implements FaultInjector {
   private void rebootNodes(Random random) throws IOException {
     nodeFaults.waitForRecovery();
     ManagedProcess.killAll(cluster.getNodes());
-    startAfterReboot(List.of(0, 1, 2));
+    startAfterReboot(ALL_INDEXES);
     for (int count = random.nextInt(3); count > 0; count--) {
-      List<Integer> indexes = random.nextBoolean() ? List.of(0, 1, 2) : List.of(random.nextInt(3));
-      boolean isReboot = random.nextBoolean();
-      nodeFaults.waitUntilLive(indexes.getFirst());
-      sleepBetween(0, 3_000, random);
-      nodeFaults.restartCrashedNodes();
-      List<ManagedProcess> victims = indexes.stream().map(cluster.getNodes()::get).toList();
-      ManagedProcess.killAll(victims);
-      timeline.record(
-          "%s of %s during the comparison with the archive"
-              .formatted(
-                  isReboot ? "reboot" : "SIGKILL",
-                  victims.stream().map(ManagedProcess::getName).toList()));
-      if (isReboot) {
-        startAfterReboot(indexes);
+      if (random.nextBoolean()) {
+        startAfterReboot(killStartingNodes("reboot", random));
       } else {
-        victims.forEach(ManagedProcess::start);
+        killStartingNodes("SIGKILL", random).forEach(it -> cluster.getNodes().get(it).start());
       }
     }
     nodeFaults.waitForRecovery();
+  }
+
+  /**
+   * Kills one node or all, up to 3 s after the first has begun to answer. Returns their indexes.
+   */
+  private List<Integer> killStartingNodes(String description, Random random) {
+    List<Integer> indexes = random.nextBoolean() ? ALL_INDEXES : List.of(random.nextInt(3));
+    nodeFaults.waitUntilLive(indexes.getFirst());
+    sleepBetween(0, 3_000, random);
+    nodeFaults.restartCrashedNodes();
+    ManagedProcess.killAll(indexes.stream().map(cluster.getNodes()::get).toList());
+    timeline.record(
+        description
+            + " during the start: "
+            + indexes.stream().map(LocalCluster::getNodeId).toList());
+    return indexes;
   }
 
   private void startAfterReboot(List<Integer> indexes) throws IOException {
@@ -248,12 +243,14 @@ final class DisasterFaults implements FaultInjector {
   }
 
   private void waitForExit(LocalCluster victim, String description) {
-    RecoveryWait.waitForRecovery(
-        () ->
-            Optional.of("waiting for the exit of " + description)
-                .filter(_ -> victim.getNodes().stream().noneMatch(ManagedProcess::hasCrashed)),
-        System::nanoTime,
-        timeline);
+    if (!Waits.waitUntil(
+        RecoveryWait.TIMEOUT,
+        () -> victim.getNodes().stream().anyMatch(ManagedProcess::hasCrashed))) {
+      throw new ClusterException(
+          "expected %s to exit within %d s"
+              .formatted(description, RecoveryWait.TIMEOUT.toSeconds()));
+    }
+    timeline.record(description + " has exited");
   }
 
   private static void requireRestoreAdvice(ManagedProcess node) {

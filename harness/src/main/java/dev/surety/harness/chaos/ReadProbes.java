@@ -16,6 +16,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 
@@ -56,6 +57,26 @@ final class ReadProbes implements AutoCloseable {
       tails.add(tail);
       Thread.ofPlatform().daemon().start(() -> tail.followTail(firstNodeIndex, () -> tailing));
     }
+  }
+
+  /** Also appends the events of {@code probe}, and reads its stream from each node in turn. */
+  void startOutcomeProbe(OutcomeProbe probe) {
+    var sendCount = new AtomicInteger();
+    startProbe(
+        () -> {
+          int index = sendCount.getAndIncrement();
+          appendEvent(client, probe.createEvent(index), "probe-" + index);
+        });
+    var readCount = new AtomicInteger();
+    List<URI> nodeUrls = client.getNodeUrls();
+    startProbe(
+        () -> {
+          try {
+            probe.readOutcomes(client, nodeUrls.get(readCount.getAndIncrement() % nodeUrls.size()));
+          } catch (IOException e) {
+            reportClientError(e);
+          }
+        });
   }
 
   /** Stops the probes, compares all that they saw with the streams, and waits for the tails. */
@@ -108,15 +129,23 @@ final class ReadProbes implements AutoCloseable {
     String stream = history.getStream();
     String id = "probe-" + number;
     var event = new LoadEvent(stream, EventData.RELAY_TYPE, "{\"number\":" + number + "}");
+    long offset = appendEvent(nodeClient, event, id);
+    if (offset != SentEvent.UNACKNOWLEDGED) {
+      history.recordAcknowledgement(offset);
+    }
+  }
+
+  /** Returns the acknowledged offset, or {@link SentEvent#UNACKNOWLEDGED}. */
+  private long appendEvent(ClusterClient nodeClient, LoadEvent event, String id) {
     long sentAtMicros = WallClock.getEpochMicros();
     long offset = SentEvent.UNACKNOWLEDGED;
     try {
       offset = AppendHistory.appendEvent(nodeClient, event, id);
-      history.recordAcknowledgement(offset);
     } catch (ClusterException e) {
       reportClientError(e);
     }
     appends.addAppend(event, id, sentAtMicros, WallClock.getEpochMicros(), offset);
+    return offset;
   }
 
   private void readEnd(URI nodeUrl, ReadHistory history) {

@@ -78,6 +78,8 @@ final class RestoreProcedure {
     providerLogPosition =
         cluster.getMocks().getProviders().readLog(providerLogPosition, appends::checkProviderEntry);
 
+    clients.checkRestoredOutcomes(client);
+
     restored.confirmRestore();
     appends.repeatAppends(client);
     timeline.record("the producers have repeated their appends");

@@ -43,6 +43,7 @@ public record Violation(Kind kind, String detail) {
 
     // Found by a fault run.
     LOST_EVENT_HAD_EFFECT,
+    LOST_OUTCOME,
     NO_RECOVERY,
     PROCESS_CRASH,
     UNEXPECTED_REPLY

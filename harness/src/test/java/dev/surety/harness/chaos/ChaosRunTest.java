@@ -3,6 +3,9 @@ package dev.surety.harness.chaos;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import dev.surety.harness.check.CheckOptions;
 import dev.surety.harness.check.Findings;
 import dev.surety.harness.check.Verdict;
@@ -64,6 +67,25 @@ class ChaosRunTest {
       assertThat(verdict.violationCounts())
           .containsKeys(Kind.NO_RECOVERY, Kind.LOST_EVENT, Kind.TOO_MANY_EXPIRED);
     }
+  }
+
+  @Test
+  void findsAnExpiryThatWasReadAndThenLostInARestore() throws Exception {
+    var findings = new Findings();
+    var probe = new OutcomeProbe("run", ProviderSet.MOCK, findings);
+    try (var node = new FakeNode(() -> {}, _ -> EXPIRED_OBLIGATION)) {
+      probe.readOutcomes(node.getClient(), node.getClient().getNodeUrls().getFirst());
+    }
+    JsonNode page = new ObjectMapper().readTree(EXPIRED_OBLIGATION);
+    ArrayNode records = page.withArray("records");
+
+    records.remove(0);
+    probe.checkRestore(_ -> page);
+    assertThat(findings.toVerdict().violationCounts()).isEmpty();
+
+    records.removeAll();
+    probe.checkRestore(_ -> page);
+    assertThat(findings.toVerdict().violationCounts()).containsOnlyKeys(Kind.LOST_OUTCOME);
   }
 
   @Test
