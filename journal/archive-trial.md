@@ -1,6 +1,6 @@
 # A model tester's trial of the archive
 
-[archive__load_faults_and_restores.py](../repro/archive__load_faults_and_restores.py) runs steps on real processes under about 65 events/s. It has keyed, abortable and keyless providers with 6% ambiguous calls,
+`repro/archive__load_faults_and_restores.py`, which [`surety chaos` has since replaced](archive-chaos.md) and commit `c7dcd1cf` still has, ran steps on real processes under about 65 events/s. It had keyed, abortable and keyless providers with 6% ambiguous calls,
 declines, TTLs, timers, and a processor that reacts to outcomes. Work is identified by its payload.
 
 ## Promises checked

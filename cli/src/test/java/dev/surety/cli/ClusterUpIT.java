@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.sun.net.httpserver.HttpServer;
 import dev.surety.harness.cluster.ClusterClient;
 import dev.surety.harness.cluster.Commands;
 import dev.surety.harness.cluster.Directories;
@@ -17,6 +18,7 @@ import dev.surety.harness.cluster.Waits;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.file.Files;
@@ -25,6 +27,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -88,22 +91,64 @@ class ClusterUpIT {
   @Test
   void restoresFromItsDefaultArchiveOnAnotherNumberOfNodes() throws IOException {
     ManagedProcess launcher = startLauncher("--nodes=1", "--workers=0");
-    JsonNode manifest = waitForManifest(launcher);
-    var client =
-        new ClusterClient(
-            List.of(URI.create(manifest.at("/nodes/0/url").asText())),
-            manifest.path("token").asText());
+    ClusterClient client = connectToFirstNode(launcher);
     String archiveUrl = client.getJson("/v1/archive").path("url").asText();
     appendEvent(client, "first");
     assertThat(Waits.waitUntil(TIMEOUT, () -> hasArchivedText(Path.of(archiveUrl), "order.placed")))
         .isTrue();
     assertThat(launcher.terminate(TIMEOUT)).isTrue();
-    Directories.deleteRecursively(Path.of(manifest.at("/nodes/0/data_directory").asText()));
+    Directories.deleteRecursively(getManifestFile().resolveSibling("node-1"));
 
     assertThat(waitForFailure(startLauncher())).contains("Add --restore-from " + archiveUrl);
     waitForManifest(startLauncher("--nodes=2", "--workers=0", "--restore-from", archiveUrl));
 
     assertThat(client.getJson(EVENTS_PATH).findValuesAsText("id")).containsExactly("first");
+  }
+
+  @Test
+  void archivesNoSecret() throws IOException {
+    String secret = "provider-secret-7f3a9c51e2b84d06";
+    Path secretFile = Files.writeString(directory.resolve("secret"), secret);
+    var authorization = new AtomicReference<>("");
+    HttpServer provider =
+        HttpServer.create(new InetSocketAddress(PortRange.HOST, ports.getSparePort(0)), 0);
+    provider.createContext(
+        "/",
+        exchange -> {
+          authorization.set(exchange.getRequestHeaders().getFirst("Authorization"));
+          exchange.close();
+        });
+    String configuration =
+        """
+        providers:
+          payments:
+            connector: http
+            url: http://127.0.0.1:%d/effects
+            success: protocol
+            token: file:%s
+            contract: {key_retention: 1h}
+        """
+            .formatted(ports.getSparePort(0), secretFile);
+    Path configFile = Files.writeString(directory.resolve("providers.yaml"), configuration);
+    provider.start();
+    try {
+      ClusterClient client =
+          connectToFirstNode(startLauncher("--nodes=1", "--workers=1", "--config=" + configFile));
+      String event =
+          """
+          {"id":"1","type":"charge.requested","data":{"target":"a","amount_cents":1,"currency":"usd"}}
+          """;
+      client.sendJson("POST", EVENTS_PATH, event.getBytes(UTF_8));
+
+      // The send follows the upload of its reservation, which identifies the secret.
+      assertThat(Waits.waitUntil(TIMEOUT, () -> authorization.get().contains(secret))).isTrue();
+      Path archiveDirectory = Path.of(client.getJson("/v1/archive").path("url").asText());
+      assertThat(hasArchivedText(archiveDirectory, secretFile.toString())).isTrue();
+      assertThat(hasArchivedText(archiveDirectory, secret)).isFalse();
+      assertThat(hasArchivedText(archiveDirectory, client.getToken())).isFalse();
+    } finally {
+      provider.stop(0);
+    }
   }
 
   @Test
@@ -161,6 +206,12 @@ class ClusterUpIT {
     return new ObjectMapper().readTree(getManifestFile().toFile());
   }
 
+  private ClusterClient connectToFirstNode(ManagedProcess launcher) throws IOException {
+    JsonNode manifest = waitForManifest(launcher);
+    return new ClusterClient(
+        List.of(URI.create(manifest.at("/nodes/0/url").asText())), manifest.path("token").asText());
+  }
+
   private static String waitForFailure(ManagedProcess launcher) {
     assertThat(launcher.waitForExit(TIMEOUT)).isTrue();
     assertThat(launcher.describeExit()).startsWith("launcher exited with status 1.");
@@ -168,7 +219,7 @@ class ClusterUpIT {
   }
 
   private static boolean hasArchivedText(Path archiveDirectory, String text) {
-    try (Stream<Path> paths = Files.walk(archiveDirectory.resolve("000001/log"))) {
+    try (Stream<Path> paths = Files.walk(archiveDirectory.resolve("000001"))) {
       for (Path file : paths.filter(Files::isRegularFile).toList()) {
         if (Files.readString(file, ISO_8859_1).contains(text)) {
           return true;
