@@ -17,10 +17,16 @@ import java.nio.file.Path;
 
 /** The demo's last fault: every disk is lost with calls in flight. Follows docs/archive.md. */
 record DemoDisaster(Testbed testbed, LoadGenerator generator, String archiveUrl) {
+  private static final long SHORTEST_TTL_MS = 5_000;
+
   Verdict restoreAndCheck() throws IOException {
     LocalCluster cluster = testbed.getCluster();
     Progress progress = testbed.getProgress();
     progress.printLine("Disaster: SIGKILL every node, and delete every data directory");
+    // No obligation can meet a TTL that is running when every node is lost.
+    long outageStartMs = System.currentTimeMillis() - SHORTEST_TTL_MS;
+    CheckOptions options =
+        CheckOptions.DEFAULT.withExpiryScope((_, _, recordedAtMs) -> recordedAtMs < outageStartMs);
     ManagedProcess.killAll(cluster.getNodes());
     generator.close();
     var findings = new Findings();
@@ -33,8 +39,7 @@ record DemoDisaster(Testbed testbed, LoadGenerator generator, String archiveUrl)
       appends.flushAppends();
       progress.printLine("Waiting for the last outcomes, then checking every promise");
       Verdict verdict =
-          Checker.check(
-              cluster.getClient(), sendLog, testbed.getProviders(), CheckOptions.DEFAULT, findings);
+          Checker.check(cluster.getClient(), sendLog, testbed.getProviders(), options, findings);
       testbed.requireHealthy();
       return verdict;
     }
