@@ -23,12 +23,20 @@ The store's faults use the disk's `LD_PRELOAD` library a second time, so a PUT c
 | Removed | Run | Violations |
 |---|---|---|
 | The barrier | One `lose_all_disks`, 2,311 obligations | 38 `LOST_EVENT_HAD_EFFECT`, 12 `DUPLICATE_EFFECT`, 4 `FORBIDDEN_EFFECT` |
-MUTANTS
+| The wait of a read for the archive | Two `lose_all_disks` with `hung_archive` | 2 `LOST_OUTCOME`. An earlier run with two restores beside an old cluster found none |
+| The verdict of the image check | `old_images` and `recent_images` selected | `NO_RECOVERY`, 8 `DUPLICATE_EFFECT`, 295 `UNRECORDED_EFFECT`, and 519 `LOST_EVENT` since no restore followed |
 
 ## Runs
 The machine was shared, at a load average of 36 to 320 on 32 cores, so these say nothing about times.
 
-RUNS
+| Runs | Restores | Result |
+|---|---|---|
+| Seeds 1 to 3 with chosen faults, at 100 to 150 events/s | 10 | No violation |
+| Seed 11 on SeaweedFS 4.18, without faults of the store | 5 | No violation |
+| Seeds 101 to 105, 203 to 206 and 302, for 150 to 200 s each, with node, store, worker and provider faults. Two use the vendors' formats | 21 | No violation |
+| Seed 301 | 4 | No wrong effect. `NO_RECOVERY`, because the run did not repeat an `archive enable` that a failing store made the cluster refuse. It does now. And one worker exited with status 129, which is SIGHUP, from an unknown sender |
+
+No run had the default 417 events/s, TLS, or every fault at once.
 
 These ran once each as extra steps of the script, before it was deleted:
 
@@ -46,7 +54,13 @@ The base that follows every 6 hours was not waited for.
 
 ## Finds
 
-FINDS
+| Trigger | Consequence |
+|---|---|
+| Images from before `enable` start and pause. The operator sees no archive, and enables the same URL | That fenced the true history. A later restore called itself exact, and repeated 204 effects |
+| Copies of the disks are detected, without `--restore` | As documented, the cluster starts a recovery that loses history, and fences a complete archive. A restore from it is then exact only from that recovery, and producers that repeated their appends repeated 7 effects |
+| Images from before a `disable` and an `enable` | The error says that the archive is fenced, and names no remedy |
+| Following the disaster procedure with `cluster up` | It works. After the confirmation, `cluster status` does not show that providers are paused, and nothing says which of them an operator had paused before |
+| The systemd unit has `ProtectSystem=strict` | By reading, no archive directory was writable. The unit now names one |
 
 ## Wrong guesses
 - A hard link to `marker` is not enough for an image. A node empties a shared marker when it renews it, so the image was detected as a copy and started a recovery. The script had the same race. The fault now writes the content back into the linked inode.

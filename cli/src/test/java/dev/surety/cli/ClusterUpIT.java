@@ -111,7 +111,8 @@ class ClusterUpIT {
     Path secretFile = Files.writeString(directory.resolve("secret"), secret);
     var authorization = new AtomicReference<>("");
     HttpServer provider =
-        HttpServer.create(new InetSocketAddress(PortRange.HOST, ports.getSparePort(0)), 0);
+        HttpServer.create(
+            new InetSocketAddress(InetAddress.ofLiteral(PortRange.HOST), ports.getSparePort(0)), 0);
     provider.createContext(
         "/",
         exchange -> {

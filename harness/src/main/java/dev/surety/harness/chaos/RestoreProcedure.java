@@ -1,6 +1,7 @@
 package dev.surety.harness.chaos;
 
 import dev.surety.harness.cluster.ClusterClient;
+import dev.surety.harness.cluster.ClusterException;
 import dev.surety.harness.cluster.ClusterOptions;
 import dev.surety.harness.cluster.Directories;
 import dev.surety.harness.cluster.LocalCluster;
@@ -12,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Optional;
 
 /** What docs/archive.md tells an operator and the producers to do. */
 final class RestoreProcedure {
@@ -93,12 +95,27 @@ final class RestoreProcedure {
 
   /** Returns once the archive has a new entry, because the reply to a change waits for that. */
   void archiveMetadataChange() {
-    cluster.enableArchive(archiveUrl, RETENTION.plusSeconds(++changeCount));
+    enableArchive(RETENTION.plusSeconds(++changeCount));
   }
 
   /** Starts a history with new base snapshots, after which the earlier ones are deleted. */
   void reenableArchive() {
     cluster.getClient().sendJson("DELETE", "/v1/archive", new byte[0]);
-    cluster.enableArchive(archiveUrl, RETENTION);
+    enableArchive(RETENTION);
+  }
+
+  /** The cluster refuses a store that fails its probe, as one does during a fault. */
+  private void enableArchive(Duration retention) {
+    RecoveryWait.waitForRecovery(
+        () -> {
+          try {
+            cluster.enableArchive(archiveUrl, retention);
+            return Optional.empty();
+          } catch (ClusterException e) {
+            return Optional.of(String.valueOf(e.getMessage()));
+          }
+        },
+        System::nanoTime,
+        timeline);
   }
 }
