@@ -48,6 +48,10 @@ public final class CommandBatcher {
   private final ResourceBudget budget;
   private final ToLongFunction<Command> estimateWrittenBytes;
   private final CommandQueue queue = new CommandQueue();
+
+  /** These precede the queue, in an entry of their own. */
+  private final List<Submission> laneCycles = new ArrayList<>();
+
   private final Deque<List<Submission>> inFlight = new ArrayDeque<>();
   private int featureVersion;
   private long queuedBytes;
@@ -111,9 +115,19 @@ public final class CommandBatcher {
     pacer.deferCommand(stream, clock.getMonotonicNs());
   }
 
-  /** Lets the queued commands be proposed at once, and up to a moderate load beside an entry. */
+  /**
+   * Lets the queued commands be proposed at once, and up to a moderate load beside an entry. While
+   * entries are spaced for a lagging lane, a lane's outcome and next attempt go ahead alone.
+   */
   public void expediteQueue() {
-    expedited = true;
+    boolean isAlone =
+        laneCycles.size() < MODERATE_LOAD_COMMAND_COUNT && pacer.isSpacing(clock.getMonotonicNs());
+    List<Submission> cycle = isAlone ? queue.removeLaneCycle() : null;
+    if (cycle == null) {
+      expedited = true;
+    } else {
+      laneCycles.addAll(cycle);
+    }
   }
 
   /** Whether clients must be refused. Workers and providers are bounded by credits and permits. */
@@ -138,6 +152,9 @@ public final class CommandBatcher {
 
   /** Returns the monotonic time of the next entry, or the maximum if that waits for an input. */
   public long getNextProposalNs(long nowNs) {
+    if (!laneCycles.isEmpty()) {
+      return inFlight.size() < MAX_IN_FLIGHT_COUNT ? nowNs : Long.MAX_VALUE;
+    }
     if (queue.isEmpty() || inFlight.size() >= getInFlightLimit()) {
       return Long.MAX_VALUE;
     }
@@ -147,35 +164,56 @@ public final class CommandBatcher {
   }
 
   public void proposeBatches() {
-    long nowNs = queue.isEmpty() ? 0 : clock.getMonotonicNs();
-    while (getNextProposalNs(nowNs) <= nowNs) {
-      TimeRange now = clock.getTimeRange();
-      CommandBatch.Builder batch =
-          CommandBatch.newBuilder()
-              .setLaneLagMs(pacer.recordProposal(nowNs))
-              .setTimeMs(now.latestMs())
-              .setTimeUncertaintyMs(now.getUncertaintyMs());
-      List<Submission> submissions = new ArrayList<>();
-      long batchBytes = 0;
-      while (queue.hasReadySubmission()
-          && batchBytes < MAX_BATCH_BYTES
-          && submissions.size() < MAX_BATCH_COMMAND_COUNT) {
-        Submission submission = queue.removeReadySubmission();
-        submissions.add(submission);
-        batch.addCommands(submission.command());
-        // The entry that raises the version is the first one of the new version.
-        featureVersion =
-            Math.max(featureVersion, submission.command().getConfigure().getFeatureVersion());
-        batchBytes += submission.costBytes();
-        queuedBytes -= submission.command().getSerializedSize();
-      }
-      queuedCostBytes -= batchBytes;
-      queue.promoteSubmissions(clock.getMonotonicNs());
-      expedited &= !queue.isEmpty();
-      meanCommandCount += (submissions.size() - meanCommandCount) / 8;
-      inFlight.addLast(submissions);
-      log.propose(batch.setFeatureVersion(featureVersion).build(), submissions);
+    if (queue.isEmpty() && laneCycles.isEmpty()) {
+      return;
     }
+    long nowNs = clock.getMonotonicNs();
+    while (getNextProposalNs(nowNs) <= nowNs) {
+      int laneLagMs = pacer.takeLaneLag(nowNs);
+      if (laneCycles.isEmpty()) {
+        pacer.recordProposal(nowNs);
+        proposeEntry(takeQueuedCommands(nowNs), laneLagMs);
+      } else {
+        List<Submission> submissions = List.copyOf(laneCycles);
+        laneCycles.clear();
+        proposeEntry(submissions, laneLagMs);
+      }
+    }
+  }
+
+  private List<Submission> takeQueuedCommands(long nowNs) {
+    List<Submission> submissions = new ArrayList<>(Math.min(queue.size(), MAX_BATCH_COMMAND_COUNT));
+    long batchBytes = 0;
+    while (queue.hasReadySubmission()
+        && batchBytes < MAX_BATCH_BYTES
+        && submissions.size() < MAX_BATCH_COMMAND_COUNT) {
+      Submission submission = queue.removeReadySubmission();
+      submissions.add(submission);
+      batchBytes += submission.costBytes();
+    }
+    queue.promoteSubmissions(nowNs);
+    expedited &= !queue.isEmpty();
+    meanCommandCount += (submissions.size() - meanCommandCount) / 8;
+    return submissions;
+  }
+
+  private void proposeEntry(List<Submission> submissions, int laneLagMs) {
+    TimeRange now = clock.getTimeRange();
+    CommandBatch.Builder batch =
+        CommandBatch.newBuilder()
+            .setLaneLagMs(laneLagMs)
+            .setTimeMs(now.latestMs())
+            .setTimeUncertaintyMs(now.getUncertaintyMs());
+    for (Submission submission : submissions) {
+      batch.addCommands(submission.command());
+      // The entry that raises the version is the first one of the new version.
+      featureVersion =
+          Math.max(featureVersion, submission.command().getConfigure().getFeatureVersion());
+      queuedCostBytes -= submission.costBytes();
+      queuedBytes -= submission.command().getSerializedSize();
+    }
+    inFlight.addLast(submissions);
+    log.propose(batch.setFeatureVersion(featureVersion).build(), submissions);
   }
 
   /** Passes on the results of an applied entry, if this batcher proposed it. */
@@ -201,6 +239,8 @@ public final class CommandBatcher {
 
   public void close() {
     closed = true;
+    inFlight.addLast(List.copyOf(laneCycles));
+    laneCycles.clear();
     inFlight.addLast(queue.removeAll());
     while (!inFlight.isEmpty()) {
       inFlight.removeFirst().forEach(each -> each.onResult().accept(CommandResult.UNKNOWN));

@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -88,7 +89,40 @@ final class CommandQueue {
   }
 
   Submission removeReadySubmission() {
-    Ready next = ready.removeFirst();
+    return releaseReady(ready.removeFirst());
+  }
+
+  /**
+   * Removes the last two commands if they are a lane's outcome and its next attempt, and if they
+   * would pass only other streams' commands, appends and commits. Otherwise returns null.
+   */
+  @Nullable List<Submission> removeLaneCycle() {
+    if (size < 2 || size > WINDOW_COMMAND_COUNT || size != ready.size()) {
+      return null;
+    }
+    Iterator<Ready> newestFirst = ready.descendingIterator();
+    Command attempt = newestFirst.next().submission().command();
+    Command outcome = newestFirst.next().submission().command();
+    String stream = attempt.getStream();
+    boolean mayPass =
+        attempt.hasStartAttempt()
+            && outcome.hasRecordEvidence()
+            && outcome.getStream().equals(stream);
+    while (mayPass && newestFirst.hasNext()) {
+      Command passed = newestFirst.next().submission().command();
+      mayPass =
+          passed.hasAppend()
+              || passed.hasCommit()
+              || !(passed.getStream().isEmpty() || passed.getStream().equals(stream));
+    }
+    if (!mayPass) {
+      return null;
+    }
+    Submission last = releaseReady(ready.removeLast());
+    return List.of(releaseReady(ready.removeLast()), last);
+  }
+
+  private Submission releaseReady(Ready next) {
     size--;
     StreamWindow window = next.window();
     if (window != null) {

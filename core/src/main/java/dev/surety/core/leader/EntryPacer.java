@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * while a lane has {@link LanePriority}, and while nothing waits for them. See journal/wake-ups.md.
  */
 public final class EntryPacer {
-  static final long MAX_DEFERRAL_NS = MILLISECONDS.toNanos(25);
+  static final long MAX_DEFERRAL_NS = MILLISECONDS.toNanos(40);
 
   /** More commands than this repay an entry. */
   private static final int MAX_DEFERRED_COUNT = 8;
@@ -69,18 +69,26 @@ public final class EntryPacer {
     return Math.max(pacedNs, queuedCount == deferredStreams.size() ? deferredUntilNs : nowNs);
   }
 
+  boolean isSpacing(long nowNs) {
+    return priority != null && priority.getIntervalNs(nowNs) > 0;
+  }
+
   /** Returns the {@code lane_lag_ms} of the entry that is being proposed. */
-  int recordProposal(long nowNs) {
+  int takeLaneLag(long nowNs) {
     int lagMs = laneLagMs;
     laneLagMs = 0;
-    deferredStreams.clear();
     if (priority == null) {
       return 0;
     }
     priority.recordLag(lagMs, nowNs);
-    long intervalNs = priority.getIntervalNs(nowNs);
+    return lagMs;
+  }
+
+  /** Counts an entry with the queued commands. */
+  void recordProposal(long nowNs) {
+    deferredStreams.clear();
+    long intervalNs = priority == null ? 0 : priority.getIntervalNs(nowNs);
     pacedUntilNs =
         Math.clamp(pacedUntilNs + intervalNs, nowNs - (BURST_ENTRY_COUNT - 1) * intervalNs, nowNs);
-    return lagMs;
   }
 }

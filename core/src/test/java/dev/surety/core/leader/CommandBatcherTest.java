@@ -109,6 +109,40 @@ class CommandBatcherTest {
     return log.batches.stream().flatMap(batch -> batch.getCommandsList().stream()).toList();
   }
 
+  @Test
+  void laneCyclePassesAppendsAloneWhileEntriesAreSpaced() {
+    log.priority.recordLag(1000, 0);
+    submitAppend("other", 0);
+    submitAppend("hot", 0);
+    submitLaneCycle("hot");
+    batcher.proposeBatches();
+
+    assertThat(log.batches).extracting(CommandBatch::getCommandsCount).containsExactly(2, 2);
+    assertThat(log.batches.getFirst().getCommands(1).hasStartAttempt()).isTrue();
+  }
+
+  @Test
+  void laneCycleDoesNotPassAnOperatorsCommandForItsStream() {
+    log.priority.recordLag(1000, 0);
+    Command.Builder cancel = Command.newBuilder().setStream("hot");
+    cancel.getOperatorBuilder().setCancelOffset(1);
+    batcher.submit(cancel, result -> {});
+    submitLaneCycle("hot");
+    batcher.proposeBatches();
+
+    assertThat(log.batches).extracting(CommandBatch::getCommandsCount).containsExactly(3);
+  }
+
+  private void submitLaneCycle(String stream) {
+    Command.Builder outcome = Command.newBuilder().setStream(stream);
+    outcome.getRecordEvidenceBuilder().setOffset(1);
+    batcher.submit(outcome, result -> {});
+    Command.Builder attempt = Command.newBuilder().setStream(stream);
+    attempt.getStartAttemptBuilder().setTarget("target");
+    batcher.submit(attempt, result -> {});
+    batcher.expediteQueue();
+  }
+
   private void submitAppend(String stream, int dataBytes) {
     Command.Builder command = Command.newBuilder().setStream(stream);
     command.getAppendBuilder().addEventsBuilder().setData(ByteString.copyFrom(new byte[dataBytes]));
@@ -118,6 +152,12 @@ class CommandBatcherTest {
   private static final class StalledLog implements LeaderLog {
     final List<CommandBatch> batches = new ArrayList<>();
     final List<Object> attachments = new ArrayList<>();
+    final LanePriority priority = new LanePriority();
+
+    @Override
+    public LanePriority getLanePriority() {
+      return priority;
+    }
 
     @Override
     public void propose(CommandBatch batch, Object attachment) {

@@ -55,7 +55,7 @@ class EntryPacerTest {
 
     for (int count = 0; count < 3; count++) {
       assertThat(pacer.getProposalNs(1, START_NS)).isEqualTo(START_NS);
-      assertThat(pacer.recordProposal(START_NS)).isZero();
+      pacer.recordProposal(START_NS);
     }
     assertThat(pacer.getProposalNs(1, START_NS)).isEqualTo(START_NS + MILLISECONDS.toNanos(5));
   }
@@ -64,8 +64,8 @@ class EntryPacerTest {
   void reportedLagGoesIntoOneEntryAndExpires() {
     pacer.reportLaneLag(60_000);
 
-    assertThat(pacer.recordProposal(START_NS)).isEqualTo(60_000);
-    assertThat(pacer.recordProposal(START_NS)).isZero();
+    assertThat(pacer.takeLaneLag(START_NS)).isEqualTo(60_000);
+    assertThat(pacer.takeLaneLag(START_NS)).isZero();
     assertThat(priority.getIntervalNs(START_NS)).isEqualTo(MILLISECONDS.toNanos(20));
     assertThat(priority.getIntervalNs(START_NS + MILLISECONDS.toNanos(100))).isZero();
   }
