@@ -127,7 +127,9 @@ final class EvidenceMessages {
 
   private static boolean hasUnreadableJson(ProviderResponse response) {
     String text = response.getBody().stripLeading();
-    return JSON_CONTAINER.matcher(text).lookingAt() && response.getJson().isMissingNode();
+    return !text.isEmpty()
+        && JSON_CONTAINER.matcher(text).lookingAt()
+        && response.getJson().isMissingNode();
   }
 
   private static boolean hasReplacedBytes(ReplyBody body, String text) {

@@ -8,7 +8,6 @@ import dev.surety.protocol.Rule;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 
 /**
  * Work that a provider without a lookup has reported as pending. Such an obligation is not
@@ -61,7 +60,12 @@ public final class PendingReplies {
       return OptionalInt.empty();
     }
     List<Evidence> replies = obligation.getHistory().getEvidenceList();
-    return IntStream.range(0, replies.size()).filter(index -> isPending(replies.get(index))).max();
+    for (int index = replies.size() - 1; index >= 0; index--) {
+      if (isPending(replies.get(index))) {
+        return OptionalInt.of(index);
+      }
+    }
+    return OptionalInt.empty();
   }
 
   private static boolean isPending(Evidence reply) {

@@ -252,9 +252,15 @@ public final class CommandBatcher {
    * "?". Only providers' replies and operators' requests have text that was never validated.
    */
   private static Command normalizeText(Command command) {
-    return command.hasRecordEvidence() || command.hasRecordProgress() || command.hasOperator()
-        ? BufferedStore.decodeValue(command.toByteArray(), Command.parser())
-        : command;
+    if (command.hasRecordEvidence() || command.hasRecordProgress() || command.hasOperator()) {
+      byte[] encoded = command.toByteArray();
+      for (byte value : encoded) {
+        if (value == '?') {
+          return BufferedStore.decodeValue(encoded, Command.parser());
+        }
+      }
+    }
+    return command;
   }
 
   private static long estimateBudgetedBytes(Command command) {

@@ -134,8 +134,8 @@ public final class EffectApplier {
         result.toBuilder()
             .setHistory(EvidenceRules.listEvidence(result.getHistory(), evidence, stream.nowMs))
             .build();
-    if (getWatchStartMs(stream, result) != getWatchStartMs(stream, obligation)
-        && PendingReplies.hasPendingReply(result)) {
+    if (PendingReplies.hasPendingReply(result)
+        && getWatchStartMs(stream, result) != getWatchStartMs(stream, obligation)) {
       result = result.toBuilder().clearDoubtWatchedMs().build();
     }
     if (transition.outcome() != null) {

@@ -32,6 +32,7 @@ import dev.surety.protocol.StreamRecord;
 import dev.surety.protocol.TimerChange;
 import dev.surety.protocol.TimerOrigin;
 import dev.surety.protocol.UndeclaredEvents;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Applies a processor's commit, which is conditional on the old checkpoint. */
@@ -85,12 +86,12 @@ public final class CheckpointApplier {
           "state: the limit is %d bytes, actual %d"
               .formatted(Limits.MAX_STATE_BYTES, changes.getStateBytes()));
     }
-    List<EventOutput> firstRunOutputs =
-        commit.getOutputsList().stream()
-            .filter(
-                output ->
-                    output.getSourceOffset() >= checkpoint.getRebuildUntilOffset() && !isKeyScan)
-            .toList();
+    List<EventOutput> firstRunOutputs = new ArrayList<>(commit.getOutputsCount());
+    for (EventOutput output : commit.getOutputsList()) {
+      if (output.getSourceOffset() >= checkpoint.getRebuildUntilOffset() && !isKeyScan) {
+        firstRunOutputs.add(output);
+      }
+    }
     var emitChains = new EmitChains(stream);
     String emitError = emitChains.addOutputs(firstRunOutputs);
     if (emitError != null) {

@@ -120,9 +120,11 @@ public final class StateChanges implements StateUpdate {
 
   @Override
   public void storeInto(Checkpoint.Builder result) {
-    spilledDeletions.stream().forEach(index -> stream.store.delete(createSpilledKey(index)));
-    spilledInsertions.stream()
-        .forEach(index -> stream.store.insert(createSpilledKey(index), createEntry(index)));
+    if (!spilledDeletions.isEmpty() || !spilledInsertions.isEmpty()) {
+      spilledDeletions.stream().forEach(index -> stream.store.delete(createSpilledKey(index)));
+      spilledInsertions.stream()
+          .forEach(index -> stream.store.insert(createSpilledKey(index), createEntry(index)));
+    }
     result
         .clearInlineState()
         .addAllInlineState(inlineEntries.values())

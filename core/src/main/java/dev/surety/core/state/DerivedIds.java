@@ -14,6 +14,9 @@ import java.util.HexFormat;
  * bits of a SHA-256 over length-prefixed fields, in hexadecimal. The derivation can never change.
  */
 public final class DerivedIds {
+  /** A copy costs far less than the lookup of the algorithm. */
+  private static final MessageDigest EMPTY_DIGEST = lookUpDigest();
+
   private final String[] scope;
 
   public DerivedIds(
@@ -54,6 +57,14 @@ public final class DerivedIds {
   }
 
   public static MessageDigest createDigest() {
+    try {
+      return (MessageDigest) EMPTY_DIGEST.clone();
+    } catch (CloneNotSupportedException e) {
+      return lookUpDigest();
+    }
+  }
+
+  private static MessageDigest lookUpDigest() {
     try {
       return MessageDigest.getInstance("SHA-256");
     } catch (NoSuchAlgorithmException e) {

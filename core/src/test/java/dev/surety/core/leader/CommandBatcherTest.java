@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.surety.core.port.Clock;
+import dev.surety.core.port.LanePriority;
 import dev.surety.core.port.LeaderLog;
 import dev.surety.core.state.CommandResult;
 import dev.surety.protocol.BudgetReservation;

@@ -181,7 +181,10 @@ public final class LocalPartitions implements LocalLeaders {
     }
     resultsByPartition.forEach(
         (index, group) -> {
-          long byteCount = group.stream().mapToLong(HeapSizes::estimateBytes).sum();
+          long byteCount = 0;
+          for (DeliveryResult result : group) {
+            byteCount += HeapSizes.estimateBytes(result);
+          }
           var reservation = new BudgetReservation("results");
           reservation.forceReserve(memory.commands, byteCount);
           postTask(

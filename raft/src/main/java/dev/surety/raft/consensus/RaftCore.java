@@ -93,9 +93,12 @@ public final class RaftCore {
     if (message.term() != state.getTerm()) {
       return false;
     } else if (message instanceof Append append) {
-      return leader == null
-          && senderId.equals(state.leaderId)
-          && append.entries().stream().noneMatch(LogEntry::hasVoters);
+      for (LogEntry entry : append.entries()) {
+        if (entry.hasVoters()) {
+          return false;
+        }
+      }
+      return leader == null && senderId.equals(state.leaderId);
     }
     return message instanceof AppendAccepted && leader != null && leader.isSteady();
   }

@@ -37,6 +37,29 @@ public final class JsonInput {
           .disable(JsonFactory.Feature.FAIL_ON_SYMBOL_HASH_OVERFLOW)
           .build();
 
+  private static final ThreadLocal<RenewedFactory> FACTORIES =
+      ThreadLocal.withInitial(RenewedFactory::new);
+
+  /** A factory retains the keys of its documents, which saves decoding them, so it is replaced. */
+  private static final class RenewedFactory {
+    private static final int MAX_PARSED_BYTES = 32 << 10;
+
+    private JsonFactory factory = FACTORY.copy();
+    private int parsedBytes;
+
+    JsonFactory getFactory(int documentBytes) {
+      if (documentBytes > MAX_PARSED_BYTES) {
+        return FACTORY.copy();
+      }
+      parsedBytes += documentBytes;
+      if (parsedBytes > MAX_PARSED_BYTES) {
+        factory = FACTORY.copy();
+        parsedBytes = documentBytes;
+      }
+      return factory;
+    }
+  }
+
   private final byte[] bytes;
   private final JsonParser parser;
 
@@ -54,8 +77,7 @@ public final class JsonInput {
     if (!UnsafeByteOperations.unsafeWrap(bytes).isValidUtf8()) {
       throw Refusals.createInvalid(field, "expected UTF-8, actual an invalid byte sequence");
     }
-    // A shared factory would retain the keys of every document in its symbol table.
-    try (JsonParser parser = FACTORY.copy().createParser(bytes)) {
+    try (JsonParser parser = FACTORIES.get().getFactory(bytes.length).createParser(bytes)) {
       if (parser.nextToken() == null) {
         throw Refusals.createInvalid(field, "expected JSON, actual no content");
       }
