@@ -117,13 +117,13 @@ final class HealthTracker {
     }
   }
 
-  boolean isSick(String nodeId) {
+  boolean isUnhealthy(String nodeId) {
     return !getHealth(nodeId).sickReason.isEmpty();
   }
 
   /** Returns zero for a node that is not sick. */
   long getSickDurationNs(String nodeId, long nowNs) {
-    return isSick(nodeId) ? nowNs - getHealth(nodeId).sickSinceNs : 0;
+    return isUnhealthy(nodeId) ? nowNs - getHealth(nodeId).sickSinceNs : 0;
   }
 
   /** Whether the node has been healthy for long enough to get more leaders. */
@@ -136,7 +136,7 @@ final class HealthTracker {
 
   Map<String, String> getSickReasons() {
     return nodes.keySet().stream()
-        .filter(this::isSick)
+        .filter(this::isUnhealthy)
         .collect(Collectors.toUnmodifiableMap(id -> id, id -> getHealth(id).sickReason));
   }
 

@@ -182,7 +182,7 @@ final class LeaderPlanner {
     /** Whether the node should keep the group if it leads it. */
     private boolean isFit(String id, int group) {
       ReplicaStatus replica = observed.findReplica(id, group);
-      return !health.isSick(id)
+      return !health.isUnhealthy(id)
           && !observed.getNode(id).getStopping()
           && (replica == null || replica.getDamage().isEmpty());
     }

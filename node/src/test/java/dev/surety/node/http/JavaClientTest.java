@@ -13,6 +13,8 @@ import dev.surety.client.SuretyClient;
 import dev.surety.client.SuretyException;
 import dev.surety.client.Tail;
 import dev.surety.node.server.ApiServer;
+import dev.surety.protocol.ErrorCode;
+import dev.surety.protocol.PartitionResponse;
 import dev.surety.protocol.RequestChecksum;
 import java.math.BigDecimal;
 import java.net.InetAddress;
@@ -22,10 +24,13 @@ import java.time.ZonedDateTime;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -153,6 +158,37 @@ class JavaClientTest extends NodeTestBase {
       }
       assertThat(requestCount.get()).isLessThan(100);
       assertThat(api.get("/v1/streams/ordered").json().get("next_offset").asInt()).isEqualTo(498);
+    }
+  }
+
+  /** The client sends some of these appends alone, and the others to /v1/appends. */
+  @Test
+  void waitsForTheRetryAfterOfALeader() throws Exception {
+    PartitionResponse.Builder refusal = PartitionResponse.newBuilder();
+    refusal.getErrorBuilder().setCode(ErrorCode.ERROR_CODE_OVERLOADED).setRetryAfterMs(2000);
+    Map<String, Long> refusedAtNs = new ConcurrentHashMap<>();
+    List<Long> delaysNs = new CopyOnWriteArrayList<>();
+    try (ApiServer server =
+            node.startServer(
+                ApiOptions.Capacity.DEFAULT,
+                (request, real) -> {
+                  Long previousNs = refusedAtNs.putIfAbsent(request.getStream(), System.nanoTime());
+                  if (previousNs == null) {
+                    return CompletableFuture.completedFuture(refusal.build());
+                  }
+                  delaysNs.add(System.nanoTime() - previousNs);
+                  return real.get();
+                });
+        SuretyClient client = createBuilder(server.getPort()).build()) {
+      List<CompletableFuture<Long>> offsets =
+          IntStream.range(0, 100)
+              .mapToObj(index -> client.appendAsync("refused-" + index, createEvent(index)))
+              .toList();
+
+      assertThat(offsets).allMatch(offset -> offset.join() == 0);
+      assertThat(delaysNs)
+          .hasSizeGreaterThanOrEqualTo(100)
+          .allMatch(delayNs -> delayNs > 1_900_000_000L);
     }
   }
 
