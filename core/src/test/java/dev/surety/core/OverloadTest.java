@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -100,6 +101,15 @@ class OverloadTest {
   }
 
   @Test
+  void refusesNoAppendWhileTheBacklogOfAnOutageDrainsSlowly() {
+    offerAppends(100, 120, () -> grantPermits(0));
+
+    offerAppends(100, 120, () -> grantPermits(130));
+
+    assertThat(replies).noneMatch(Reply::refused);
+  }
+
+  @Test
   void asksProducersToWaitLongerTheMoreItRefuses() {
     fixture.processor = event -> List.of();
     offerAppends(50, 300, () -> {});
@@ -170,6 +180,22 @@ class OverloadTest {
 
     assertThat(replies.stream().filter(reply -> !reply.refused())).hasSizeBetween(10_000, 14_000);
     assertThat(fixture.queuedRequests).as("lanes that wait").hasSizeLessThan(2000);
+  }
+
+  @Test
+  void admitsFewerAppendsIfEachHasManyObligations() {
+    fixture.processor =
+        event ->
+            IntStream.range(0, 10)
+                .mapToObj(index -> PartitionFixture.createObligation("t" + index).build())
+                .toList();
+
+    offerAppends(200, 100, () -> grantPermits(200));
+    long initialCount = countFulfilled();
+    offerAppends(100, 100, () -> grantPermits(200));
+
+    assertThat(countFulfilled() - initialCount).isGreaterThan(18_000);
+    assertThat(fixture.queuedRequests.size()).as("lanes that wait").isLessThan(4000);
   }
 
   @Test

@@ -14,7 +14,7 @@ final class AdmissionWindow {
   private static final long INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final long MAX_IDLE_NS = TimeUnit.SECONDS.toNanos(2);
 
-  /** The smallest window is a sixteenth. With an exponent of 2, the window oscillates. */
+  /** The greatest lateness leaves a sixteenth. With an exponent of 2, the window oscillates. */
   private static final double SHRINK_EXPONENT = 4.0 / 3;
 
   private final ProcessingLag lag;
@@ -35,11 +35,17 @@ final class AdmissionWindow {
     long elapsedNs = nowNs - intervalStartNs;
     if (elapsedNs >= INTERVAL_NS) {
       intervalStartNs = nowNs;
-      double targetBytes = MAX_COST_BYTES / StrictMath.pow(lag.finishInterval(), SHRINK_EXPONENT);
+      double targetBytes = MAX_COST_BYTES / computeDivisor(lag.finishInterval());
       costBytes =
           elapsedNs > MAX_IDLE_NS
               ? MAX_COST_BYTES
               : (long) Math.ceil(Math.sqrt(costBytes * targetBytes)); // Half of the way.
     }
+  }
+
+  /** From a lateness of 2, the window counts the obligations of appends instead of the appends. */
+  private static double computeDivisor(ProcessingLag.Measurement lag) {
+    return StrictMath.pow(lag.lateness(), SHRINK_EXPONENT)
+        * StrictMath.pow(lag.fanOut(), Math.min(1, lag.lateness() - 1));
   }
 }

@@ -12,8 +12,9 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Measures the time from an event to the first attempt of its obligation, where fewer appends would
- * shorten it. A wait for a deploy or for a provider's declared limit does not count, and work that
- * does not finish, as during a pause or an outage, gives no sample. See journal/overload.md.
+ * shorten it. A wait for a provider's declared limit does not count. Work that does not finish, as
+ * during a deploy, a pause or an outage, gives no sample, and its backlog is tolerated afterwards.
+ * See journal/overload.md.
  */
 final class ProcessingLag {
   /** An attempt is late if it starts this long, and this many log rounds, after its event. */
@@ -35,18 +36,39 @@ final class ProcessingLag {
 
   private static final int MAX_BUCKET_INDEX = 8 * BUCKETS_PER_LATE_TIME;
 
-  /**
-   * A backlog is being cleared, and no lag counts, while one of this many outcomes shrinks the
-   * backlog, or is for an event from before a deploy's end.
-   */
-  private static final int OUTCOMES_PER_CLEARED_OBLIGATION = 4;
+  private static final int MAX_LATENESS = MAX_BUCKET_INDEX / BUCKETS_PER_LATE_TIME;
+
+  /** A lag has ended after this many intervals without one. */
+  private static final int CALM_INTERVAL_COUNT = 8;
+
+  /** The backlog of an outage may grow by this factor while a provider or a worker warms up. */
+  private static final int BACKLOG_GROWTH_FACTOR = 2;
+
+  /** A deploy is catching up while one of this many outcomes is for an event before its end. */
+  private static final int OUTCOMES_PER_DEPLOY_OUTCOME = 4;
+
+  /** Obligations follow their appends, so one interval's ratio of them is far off. */
+  private static final double FAN_OUT_DECAY = 0.875;
 
   /** How long new workers may take to catch up, after a worker has connected or left. */
   private static final long DEPLOY_MS = 10_000;
 
+  /**
+   * @param lateness the longest lag that counts, in multiples of the time that is late, from 1 to 8
+   * @param fanOut the obligations that were recorded for each append, and at least 1
+   */
+  record Measurement(double lateness, double fanOut) {}
+
   private final LeaderContext context;
   private long lateMs = MIN_LATE_MS;
   private long deployEndMs;
+  private int calmIntervalCount = CALM_INTERVAL_COUNT;
+
+  /** The open obligations that an outage or a deploy explains. Up to these, no lag counts. */
+  private long toleratedOpenCount;
+
+  private double recentAppendCount;
+  private double recentObligationCount;
 
   // These describe the current interval.
   private final Set<String> lateStreams = new HashSet<>();
@@ -97,15 +119,20 @@ final class ProcessingLag {
     }
   }
 
-  /** Returns the longest lag that counts, in multiples of the time that is late, from 1 to 8. */
-  double finishInterval() {
+  Measurement finishInterval() {
     long openCount =
         context.state().getProviderCounts().values().stream()
             .mapToLong(ProviderCounts::getOpenCount)
             .sum();
-    long clearedCount = Math.max(initialOpenCount - openCount, deployOutcomeCount);
-    boolean isClearingBacklog = OUTCOMES_PER_CLEARED_OBLIGATION * clearedCount > outcomeCount;
-    double lateness = isClearingBacklog ? 1 : computeLateness();
+    double lateness = computeLateness();
+    updateTolerance(lateness, openCount);
+    recentAppendCount = FAN_OUT_DECAY * recentAppendCount + appendCount;
+    recentObligationCount =
+        FAN_OUT_DECAY * recentObligationCount + (outcomeCount + openCount - initialOpenCount);
+    var measurement =
+        new Measurement(
+            openCount < toleratedOpenCount ? 1 : lateness,
+            Math.max(1, recentObligationCount / Math.max(1, recentAppendCount)));
     if (appendCount > 0) {
       lateMs = Math.max(MIN_LATE_MS, LATE_ROUND_COUNT * TimeUnit.NANOSECONDS.toMillis(minCommitNs));
     }
@@ -116,7 +143,20 @@ final class ProcessingLag {
     deployOutcomeCount = 0;
     initialOpenCount = openCount;
     minCommitNs = Long.MAX_VALUE;
-    return lateness;
+    return measurement;
+  }
+
+  /** Overload adds at most a second of lag a second. A lag that appears at once is an outage's. */
+  private void updateTolerance(double lateness, long openCount) {
+    boolean wasCalm = calmIntervalCount >= CALM_INTERVAL_COUNT;
+    boolean isCatchingUp = OUTCOMES_PER_DEPLOY_OUTCOME * deployOutcomeCount > outcomeCount;
+    if (isCatchingUp || (wasCalm && lateness == MAX_LATENESS)) {
+      toleratedOpenCount = BACKLOG_GROWTH_FACTOR * openCount;
+    } else if (wasCalm) {
+      toleratedOpenCount = 0;
+    }
+    calmIntervalCount =
+        lateness > 1 || isCatchingUp ? 0 : Math.min(calmIntervalCount + 1, CALM_INTERVAL_COUNT);
   }
 
   private double computeLateness() {
