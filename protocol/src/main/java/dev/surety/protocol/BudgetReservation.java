@@ -51,7 +51,7 @@ public final class BudgetReservation implements AutoCloseable {
   /** Counts an {@code amount} that is already allocated, also above the limit. */
   public synchronized void forceReserve(ResourceBudget budget, long amount) {
     if (!closed && amount != 0) {
-      budget.forceReserve(amount);
+      budget.addAmount(amount);
       getHolding(budget).amount += amount;
     }
   }
@@ -80,7 +80,7 @@ public final class BudgetReservation implements AutoCloseable {
   public synchronized void close() {
     closed = true;
     for (Holding holding = firstHolding; holding != null; holding = holding.next) {
-      holding.budget.release(holding.amount);
+      holding.budget.addAmount(-holding.amount);
       holding.budget.reservations.remove(this);
     }
     firstHolding = null;

@@ -51,27 +51,16 @@ public final class ResourceBudget {
     return List.copyOf(stages);
   }
 
-  /** A reservation above the limit succeeds if it is the only one, so that it cannot starve. */
-  public boolean tryReserve(long amount) {
-    return tryReserve(amount, 0);
-  }
-
-  /** Reserves {@code amount} only if that leaves {@code headroom} for other users. */
-  public boolean tryReserve(long amount, long headroom) {
+  boolean tryReserve(long amount, long headroom) {
     if (!canAdd(used.getAndAdd(amount), amount + headroom)) {
-      release(amount);
+      addAmount(-amount);
       return false;
     }
     return true;
   }
 
-  /** Counts an {@code amount} that is already allocated, also above the limit. */
-  public void forceReserve(long amount) {
+  void addAmount(long amount) {
     used.addAndGet(amount);
-  }
-
-  public void release(long amount) {
-    used.addAndGet(-amount);
   }
 
   public boolean hasCapacity(long amount) {
