@@ -12,12 +12,10 @@ import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.Optional;
-import java.util.TreeMap;
 import java.util.WeakHashMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -33,6 +31,13 @@ public final class SortedTables {
 
   private static final int FIBONACCI_MULTIPLIER = 0x9e3779b9;
   private static final Map<TableChunk, WeakReference<TableChunk>> CHUNKS = new WeakHashMap<>();
+
+  /** A null entry removes the key. */
+  private record Change(String key, @Nullable TableEntry entry) {}
+
+  private interface DifferenceVisitor<T> {
+    void visitPair(@Nullable T old, @Nullable T next);
+  }
 
   private SortedTables() {}
 
@@ -88,64 +93,101 @@ public final class SortedTables {
     if (countChanges(changes) == 0) {
       return table;
     }
-    NavigableMap<String, Optional<TableEntry>> pending = new TreeMap<>();
-    changes.getRemovedKeysList().forEach(key -> pending.put(key, Optional.empty()));
-    changes.getPutsList().forEach(entry -> pending.put(entry.getKey(), Optional.of(entry)));
-    List<TableChunk> chunks =
-        table.getChunksCount() == 0
-            ? List.of(TableChunk.getDefaultInstance())
-            : table.getChunksList();
-    List<TableChunk> result = new ArrayList<>(chunks.size() + 1);
+    List<Change> pending = new ArrayList<>();
+    changes.getRemovedKeysList().forEach(key -> pending.add(new Change(key, null)));
+    changes.getPutsList().forEach(entry -> pending.add(new Change(entry.getKey(), entry)));
+    pending.sort(Comparator.comparing(Change::key));
+    List<TableChunk> chunks = new ArrayList<>(table.getChunksCount() + 1);
     long digest = table.getDigest();
-    for (int index = 0; index < chunks.size(); index++) {
-      Map<String, Optional<TableEntry>> own =
-          index + 1 < chunks.size() ? pending.headMap(getFirstKey(chunks.get(index + 1))) : pending;
-      if (own.isEmpty()) {
-        result.add(chunks.get(index));
-        continue;
+    int copiedCount = 0;
+    for (int start = 0, end; start < pending.size(); start = end) {
+      int index = findChunkIndex(table, pending.get(start).key());
+      end = start + 1;
+      while (end < pending.size() && findChunkIndex(table, pending.get(end).key()) == index) {
+        end++;
       }
-      Map<String, TableEntry> entries = new TreeMap<>();
-      chunks.get(index).getEntriesList().forEach(entry -> entries.put(entry.getKey(), entry));
-      for (var change : own.entrySet()) {
-        TableEntry next = change.getValue().orElse(null);
-        TableEntry old =
-            next == null ? entries.remove(change.getKey()) : entries.put(change.getKey(), next);
-        digest += computeDigest(next) - computeDigest(old);
-      }
-      own.clear();
-      appendEntries(result, List.copyOf(entries.values()));
+      List<TableEntry> old =
+          index < table.getChunksCount() ? table.getChunks(index).getEntriesList() : List.of();
+      List<TableEntry> entries = new ArrayList<>(old.size() + end - start);
+      digest += mergeChanges(old, pending.subList(start, end), entries);
+      chunks.addAll(table.getChunksList().subList(copiedCount, index));
+      copiedCount = Math.min(index + 1, table.getChunksCount());
+      appendEntries(chunks, entries);
     }
-    return SortedTable.newBuilder().addAllChunks(result).setDigest(digest).build();
+    chunks.addAll(table.getChunksList().subList(copiedCount, table.getChunksCount()));
+    return SortedTable.newBuilder().addAllChunks(chunks).setDigest(digest).build();
+  }
+
+  /** Adds the changed entries to {@code result}, and returns the difference of the digests. */
+  private static long mergeChanges(
+      List<TableEntry> old, List<Change> changes, List<TableEntry> result) {
+    long digest = 0;
+    int index = 0;
+    for (Change change : changes) {
+      while (index < old.size() && old.get(index).getKey().compareTo(change.key()) <= 0) {
+        result.add(old.get(index++));
+      }
+      if (!result.isEmpty() && result.getLast().getKey().equals(change.key())) {
+        digest -= computeDigest(result.removeLast());
+      }
+      TableEntry entry = change.entry();
+      if (entry != null) {
+        digest += computeDigest(entry);
+        result.add(entry);
+      }
+    }
+    result.addAll(old.subList(index, old.size()));
+    return digest;
   }
 
   /** Returns what turns {@code base} into {@code next}. It reads only the chunks that differ. */
   public static TableChanges listChanges(SortedTable base, SortedTable next) {
-    Map<String, TableEntry> removed = new TreeMap<>();
-    Map<String, TableEntry> added = new TreeMap<>();
-    int baseIndex = 0;
-    int nextIndex = 0;
-    while (baseIndex < base.getChunksCount() || nextIndex < next.getChunksCount()) {
-      int order =
-          baseIndex == base.getChunksCount()
-              ? 1
-              : nextIndex == next.getChunksCount()
-                  ? -1
-                  : getFirstKey(base.getChunks(baseIndex))
-                      .compareTo(getFirstKey(next.getChunks(nextIndex)));
-      TableChunk old = order <= 0 ? base.getChunks(baseIndex++) : TableChunk.getDefaultInstance();
-      TableChunk chunk = order >= 0 ? next.getChunks(nextIndex++) : TableChunk.getDefaultInstance();
-      if (!old.equals(chunk)) {
-        old.getEntriesList().forEach(entry -> removed.put(entry.getKey(), entry));
-        chunk.getEntriesList().forEach(entry -> added.put(entry.getKey(), entry));
-      }
-    }
+    List<TableEntry> oldEntries = new ArrayList<>();
+    List<TableEntry> newEntries = new ArrayList<>();
+    visitDifferences(
+        base.getChunksList(),
+        next.getChunksList(),
+        SortedTables::getFirstKey,
+        (old, chunk) -> {
+          oldEntries.addAll(old == null ? List.of() : old.getEntriesList());
+          newEntries.addAll(chunk == null ? List.of() : chunk.getEntriesList());
+        });
     TableChanges.Builder changes = TableChanges.newBuilder().setBaseDigest(base.getDigest());
-    for (TableEntry entry : added.values()) {
-      if (!entry.equals(removed.remove(entry.getKey()))) {
-        changes.addPuts(entry);
+    visitDifferences(
+        oldEntries,
+        newEntries,
+        TableEntry::getKey,
+        (old, entry) -> {
+          if (entry != null) {
+            changes.addPuts(entry);
+          } else if (old != null) {
+            changes.addRemovedKeys(old.getKey());
+          }
+        });
+    return changes.build();
+  }
+
+  /** Pairs the items of two sorted lists by key, and visits the pairs that are not equal. */
+  @SuppressWarnings("ReferenceEquality") // Nearly all items are shared.
+  private static <T> void visitDifferences(
+      List<T> oldItems,
+      List<T> newItems,
+      Function<T, String> getKey,
+      DifferenceVisitor<T> visitor) {
+    int oldIndex = 0;
+    int newIndex = 0;
+    while (oldIndex < oldItems.size() && newIndex < newItems.size()) {
+      T old = oldItems.get(oldIndex);
+      T item = newItems.get(newIndex);
+      int order = old == item ? 0 : getKey.apply(old).compareTo(getKey.apply(item));
+      if (old != item && !old.equals(item)) {
+        visitor.visitPair(order <= 0 ? old : null, order >= 0 ? item : null);
       }
+      oldIndex += order <= 0 ? 1 : 0;
+      newIndex += order >= 0 ? 1 : 0;
     }
-    return changes.addAllRemovedKeys(removed.keySet()).build();
+    oldItems.subList(oldIndex, oldItems.size()).forEach(old -> visitor.visitPair(old, null));
+    newItems.subList(newIndex, newItems.size()).forEach(item -> visitor.visitPair(null, item));
   }
 
   public static int countChanges(TableChanges changes) {
@@ -259,12 +301,10 @@ public final class SortedTables {
     return TableEntry.newBuilder().setKey(key).setValue(ByteString.copyFrom(bytes)).build();
   }
 
-  private static long computeDigest(@Nullable TableEntry entry) {
+  private static long computeDigest(TableEntry entry) {
     try {
-      return entry == null
-          ? 0
-          : ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(entry.toByteArray()))
-              .getLong();
+      return ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(entry.toByteArray()))
+          .getLong();
     } catch (NoSuchAlgorithmException e) {
       throw new IllegalStateException(e);
     }
