@@ -6,6 +6,6 @@
 - **Fix:** `SharedProviders` parses every message of 64 KiB or more that can contain a provider, and reuses the object of an equal encoding. It does so while parsing, because replicas that start together would otherwise each hold a copy for a moment.
   The script passes with one node and with three.
 - **Rejected fix:** Refusing such a change would not help a configuration that is already stored.
-- **Not changed:** Each partition still compares all accounts and rewrites its header for a change, which [stalls appends](one-account-change-stalls-every-stream.md).
+- **Since feature version 3:** Replicas share the chunks of an [account table](../account-tables.md) instead.
 - **Test:** `SharedProvidersTest`.
 - **Cost:** A SHA-256 of each provider of 1 KiB or more, and a pass over the fields of each large message. Not measured.

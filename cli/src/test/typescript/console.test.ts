@@ -316,6 +316,25 @@ test("the heaviest streams are ranked by a figure, within the token's prefix", a
   }, token);
 });
 
+test("a provider's accounts are listed by a prefix, with their limits", async () => {
+  const changeAccounts = async (method: string, body: string | null) => {
+    for (const name of ['<b>acme', 'initech']) {
+      const url = `${fixture.url}/v1/providers/chat/accounts/${encodeURIComponent(name)}`;
+      assert.equal((await fetch(url, { method, body, headers: { authorization: `Bearer ${TOKEN}` } })).status, 200);
+    }
+  };
+  await changeAccounts('PUT', '{"rate_limit":"5/s"}');
+  await usePage(async (page) => {
+    await page.getByRole('link', { name: 'accounts: 2' }).click();
+    await page.getByRole('row', { name: /<b>acme.*5\/s.*active/ }).waitFor();
+    await page.getByLabel('prefix').fill('init');
+    await page.getByRole('button', { name: 'Show' }).click();
+    await page.getByRole('row', { name: /acme/ }).waitFor({ state: 'detached' });
+    await page.getByRole('row', { name: /initech/ }).waitFor();
+  });
+  await changeAccounts('DELETE', null);
+});
+
 test('outcomes are listed across streams, by a filter', async () => {
   await appendEvent('feed/1', 'message.requested', '{"target":"feed","text":"hello"}');
   await usePage(async (page) => {

@@ -174,6 +174,9 @@ class OperatorCommandsIT {
   void exportsAndPreviewsTheConfiguration() throws Exception {
     runCommand("providers set-account chat exported {\"token\":\"env:EXPORTED\"}");
     String exported = runCommand("providers export");
+    assertThat(runCommand("providers accounts chat --prefix export"))
+        .hasLineCount(2)
+        .containsPattern("exported +unlimited +active");
     writeFile("exported.yaml", exported);
     writeFile("changed.yaml", exported.replace("env:EXPORTED", "env:CHANGED"));
 
