@@ -34,9 +34,10 @@ The machine was shared, at a load average of 36 to 320 on 32 cores, so these say
 | Seeds 1 to 3 with chosen faults, at 100 to 150 events/s | 10 | No violation |
 | Seed 11 on SeaweedFS 4.18, without faults of the store | 5 | No violation |
 | Seeds 101 to 105, 203 to 206 and 302, for 150 to 200 s each, with node, store, worker and provider faults. Two use the vendors' formats | 21 | No violation |
-| Seed 301 | 4 | No wrong effect. `NO_RECOVERY`, because the run did not repeat an `archive enable` that a failing store made the cluster refuse. It does now. And one worker exited with status 129, which is SIGHUP, from an unknown sender |
+| Seed 301 | 4 | No wrong effect. `NO_RECOVERY`, because the run did not repeat an `archive enable` that a failing store made the cluster refuse. It does now. And one worker exited with status 129, which is SIGHUP. It was paused just as the shell that had launched the run exited, which is the likely but unproved cause |
+| Seeds 303 and 304 on `861ef406`, with chosen faults. The second has 417 events/s | 2 | No violation |
 
-No run had the default 417 events/s, TLS, or every fault at once.
+No run had TLS, or the default list of every fault.
 
 These ran once each as extra steps of the script, before it was deleted:
 
@@ -50,7 +51,7 @@ These ran once each as extra steps of the script, before it was deleted:
 | A reboot, and then an image, of a cluster of one node | Effects resume. The image makes 20 lookups or aborts and no send, and exits |
 | Images from before `enable` | Providers pause, but see below |
 
-The base that follows every 6 hours was not waited for.
+The base that follows every 6 hours was not waited for. True images of five nodes were not tested: two of them were detected as copies, which gave the second find below.
 
 ## Finds
 
