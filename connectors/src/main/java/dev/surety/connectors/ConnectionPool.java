@@ -48,8 +48,12 @@ final class ConnectionPool {
   private final StreamShares shares = new StreamShares();
   private final BudgetReservation descriptors = new BudgetReservation("connection_pool");
   private int busyCount;
+  private long releaseCount;
   private int openCount;
   private int connectingCount;
+
+  /** The part of {@link #MAX_HANDSHAKE_COUNT} that is unavailable until a backoff ends. */
+  private int delayedHandshakeCount;
 
   /**
    * Until when the pool keeps a connection ready, because a call ended while it waited for one. If
@@ -101,6 +105,7 @@ final class ConnectionPool {
     if (!connection.isOpen()) {
       return;
     }
+    releaseCount++;
     if (tryServeWaiter(connection)) {
       serveWaiters();
       return;
@@ -221,17 +226,19 @@ final class ConnectionPool {
 
   /** Leaves as many descriptors free as it holds, so that a slow origin cannot take them all. */
   private void openConnections(int minConnectingCount) {
-    int maxConnectingCount = origin.tls() ? MAX_HANDSHAKE_COUNT : MAX_CONNECTING_COUNT;
+    int maxConnectingCount =
+        origin.tls() ? MAX_HANDSHAKE_COUNT - delayedHandshakeCount : MAX_CONNECTING_COUNT;
     int neededCount = Math.max(findNextWaiter() == null ? 0 : waiters.size(), minConnectingCount);
     while (connectingCount < Math.min(neededCount, maxConnectingCount)
         && openCount + connectingCount < getMaxCount()
         && descriptors.tryReserve(budgets.connections, 1, (long) openCount + connectingCount)) {
       connectingCount++;
+      long earlierReleaseCount = releaseCount;
       Future<Channel> channel = dialer.openChannel(origin);
       channel.addListener(
           ignored -> {
             if (channel.isSuccess()) {
-              onConnected(channel.getNow());
+              onConnected(channel.getNow(), releaseCount - earlierReleaseCount);
             } else {
               onConnectFailed(channel.cause());
             }
@@ -239,11 +246,23 @@ final class ConnectionPool {
     }
   }
 
-  private void onConnected(Channel channel) {
+  /**
+   * @param concurrentReleaseCount how often a connection became free while this one was opened
+   */
+  private void onConnected(Channel channel, long concurrentReleaseCount) {
     connectingCount--;
     openCount++;
     var connection = new PooledConnection(channel, this);
     channel.closeFuture().addListener(ignored -> onClosed(connection));
+    if (origin.tls() && concurrentReleaseCount > openCount) {
+      // Calls end sooner than a handshake, so they may be waiting only for CPU time.
+      delayedHandshakeCount++;
+      dialer.runAfterBackoff(
+          () -> {
+            delayedHandshakeCount--;
+            openConnections();
+          });
+    }
     releaseConnection(connection, -1);
     openConnections();
   }

@@ -30,12 +30,15 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /** Opens the TCP and TLS connections of one event loop, and is confined to it. */
 final class ProviderDialer {
   private static final int CONNECT_TIMEOUT_MS = 5_000;
+  private static final int BACKOFF_FACTOR = 128;
+  private static final long MAX_BACKOFF_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private record TlsSettings(String trustedPem, SslProvider provider) {}
 
@@ -95,6 +98,18 @@ final class ProviderDialer {
             },
             eventLoop);
     return result;
+  }
+
+  /** Runs {@code task} after a multiple of the loop's queueing delay, so at once if it is idle. */
+  @SuppressWarnings("FutureReturnValueIgnored") // Nothing cancels or awaits the task.
+  void runAfterBackoff(Runnable task) {
+    long startNs = System.nanoTime();
+    Runnable scheduleTask =
+        () -> {
+          long backoffNs = Math.min(BACKOFF_FACTOR * (System.nanoTime() - startNs), MAX_BACKOFF_NS);
+          eventLoop.schedule(task, backoffNs, TimeUnit.NANOSECONDS);
+        };
+    eventLoop.schedule(scheduleTask, 0, TimeUnit.NANOSECONDS);
   }
 
   /** Resets every connection, and opens no more. */

@@ -55,6 +55,21 @@ class StateSpliceTest {
     assertThat(wholeCount).isEqualTo(5);
   }
 
+  @Test
+  void comparesRarelyWhileValuesChangeWholeAndResumesAfterThat() {
+    for (int count = 0; count <= 20; count++) {
+      commitChanges(createEntry("a", Character.toString('a' + count).repeat(4_000)));
+    }
+    int wholeCount = 0;
+    for (int count = 0; count < 40; count++) {
+      commitChanges(createEntry("a", count + "u".repeat(4_000)));
+      wholeCount += getLastCommit().getStateChangesCount();
+    }
+
+    assertThat(wholeCount).isEqualTo(11);
+    assertState(createEntry("a", 39 + "u".repeat(4_000)));
+  }
+
   /** Beyond four values, a delivery scans the table. */
   @ParameterizedTest
   @ValueSource(ints = {1, 4, 6})

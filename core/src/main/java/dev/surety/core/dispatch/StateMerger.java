@@ -30,6 +30,7 @@ public final class StateMerger {
   private static final int MAX_PARSED_CHANGE_COUNT = 64;
 
   private final LeaderContext context;
+  private final StateSplicer splicer = new StateSplicer();
 
   /**
    * In round-robin order. Only the first has a command in flight, so other commands wait for one
@@ -55,7 +56,7 @@ public final class StateMerger {
   /** Sets the splices of a small commit, or over several tasks the totals of a large one. */
   void prepareCommit(String stream, Commit.Builder commit, Runnable onPrepared) {
     if (commit.getEncodedStateChanges().isEmpty()) {
-      StateSplicer.spliceChanges(context.state(), stream, commit);
+      splicer.spliceChanges(context.state(), stream, commit);
       onPrepared.run();
       return;
     }
@@ -65,7 +66,7 @@ public final class StateMerger {
         context.state().findCheckpoint(keys, commit.getCondition().getProcessorId());
     if (changes.size() <= MAX_PARSED_CHANGE_COUNT) {
       commit.clearEncodedStateChanges().addAllStateChanges(changes);
-      StateSplicer.spliceChanges(context.state(), stream, commit);
+      splicer.spliceChanges(context.state(), stream, commit);
     }
     if (checkpoint == null || changes.size() <= MAX_DIRECT_CHANGE_COUNT) {
       onPrepared.run();

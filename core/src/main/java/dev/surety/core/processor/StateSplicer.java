@@ -9,7 +9,9 @@ import dev.surety.protocol.EntryWriters;
 import dev.surety.protocol.SpilledValue;
 import dev.surety.protocol.Splice;
 import dev.surety.protocol.StateEntry;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Replaces, on the leader, a commit's whole values by their differences from the stored ones.
@@ -25,13 +27,17 @@ public final class StateSplicer {
   /** A smaller value does not repay reading the stored one. */
   private static final int MIN_VALUE_BYTES = 512;
 
-  private StateSplicer() {}
+  /** After this many comparisons in a row without splices, only one in this many is made. */
+  private static final int MAX_MISS_COUNT = 16;
+
+  /** By processor id, the consecutive large values that were committed whole. */
+  private final Map<String, Integer> missCounts = new HashMap<>();
 
   /**
    * The commit's condition ensures that the stored values are the same when it is applied. Only
    * entries of feature version 3 list values, so no earlier commit gets splices.
    */
-  public static void spliceChanges(PartitionState state, String stream, Commit.Builder commit) {
+  public void spliceChanges(PartitionState state, String stream, Commit.Builder commit) {
     if (!hasLargeValue(commit)) {
       return;
     }
@@ -53,12 +59,17 @@ public final class StateSplicer {
       }
       StateEntry change = commit.getStateChanges(index);
       freeBytes += ValueDiff.measureSplices(listed.getSplicesList());
+      int missCount = missCounts.merge(checkpoint.getProcessorId(), 1, Integer::sum);
+      if (missCount > MAX_MISS_COUNT && missCount % MAX_MISS_COUNT != 0) {
+        continue;
+      }
       List<Splice> splices =
           ValueDiff.findSplices(
               SpilledValues.getStoredEntry(state, keys, checkpoint, listed).getValueJson(),
               change.getValueJson(),
               Math.min(freeBytes, change.getValueJson().size() / VALUE_BYTES_PER_SPLICE_BYTE));
       if (splices != null) {
+        missCounts.remove(checkpoint.getProcessorId());
         freeBytes -= ValueDiff.measureSplices(splices);
         commit
             .removeStateChanges(index)

@@ -66,6 +66,13 @@ final class BenchRunner {
     return options;
   }
 
+  /** Waits until fresh nodes have built their start-up cache, if their release does that. */
+  void waitForNodeCache() {
+    if (installation != null) {
+      installation.waitForNodeCache();
+    }
+  }
+
   /** Returns the settings that were in force in the last measurement. */
   ObjectNode getSettings() {
     return settings;

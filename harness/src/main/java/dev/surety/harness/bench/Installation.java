@@ -86,7 +86,11 @@ final class Installation implements AutoCloseable {
     return home.resolveSibling("cache");
   }
 
-  /** The process that builds a node's start-up cache can outlive the node. */
+  /** Waits for the process that builds a node's start-up cache, which can outlive the node. */
+  void waitForNodeCache() {
+    Waits.waitUntil(CACHE_BUILD_TIMEOUT, () -> !isBuildingCache());
+  }
+
   private boolean isBuildingCache() {
     String[] names = getCacheDirectory().toFile().list();
     return names != null && Stream.of(names).anyMatch(name -> name.matches("node-.*\\.lock"));
@@ -94,7 +98,7 @@ final class Installation implements AutoCloseable {
 
   @Override
   public void close() {
-    Waits.waitUntil(CACHE_BUILD_TIMEOUT, () -> !isBuildingCache());
+    waitForNodeCache();
     directory.close();
   }
 }

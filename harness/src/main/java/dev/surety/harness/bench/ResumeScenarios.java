@@ -53,7 +53,11 @@ final class ResumeScenarios {
   }
 
   static void runFullRestart(BenchRunner runner, ObjectNode report) throws IOException {
-    runner.runMeasurement(testbed -> measureStorm(testbed, runner.getOptions(), true, report));
+    runner.runMeasurement(
+        testbed -> {
+          runner.waitForNodeCache();
+          return measureStorm(testbed, runner.getOptions(), true, report);
+        });
   }
 
   static void runNodeKill(BenchRunner runner, ObjectNode report) throws IOException {
