@@ -22,6 +22,39 @@ An attempt or a prepare call needs a *reservation* that the archive has. A resto
 
 The design also had a new leader archive an entry of its own term first. That is not built: the archived index only names committed entries, and the lease on uploads already stops a fenced process.
 
+## Four other designs
+[A model](experiments/archive-designs/compare_designs.py) gives each design Balsa's 417 events/s on three nodes, and a PUT time with a spread of 25%. It has no queueing for CPU or permits.
+Times are milliseconds, and the two counts are means over the moment of a disaster.
+
+| Design | A send waits for | While the store is unreachable |
+|---|---|---|
+| none | Nothing | Everything goes on, and the gap grows |
+| **reservation** | An archived reservation | Effects wait. Appends and processors go on |
+| attempt | Its own attempt's entry | The same, but each waiting attempt holds a permit, and is in doubt after a change of leader |
+| acknowledgement | The same, and so does each append's reply, with uploads back to back | Nothing is accepted, so the cluster is at most as available as the store |
+| intent | A PUT of its own, with its key and payload | Effects wait |
+
+| A PUT takes 50 ms | Append p99 | Effect p50 | Effect p99 | PUTs/s | Effects missing from the log | Lost appends | Hot lane, sends/s |
+|---|---|---|---|---|---|---|---|
+| none | 2 | 6 | 6 | 3 | 115 | 230 | 333 |
+| reservation | 2 | 110 | 177 | 30 | 0 | 42 | 333 |
+| attempt | 2 | 108 | 175 | 30 | 0 | 42 | 10 |
+| acknowledgement | 138 | 83 | 142 | 58 | 0 | 0 | 18 |
+| intent | 2 | 56 | 96 | 213 | 105 | 230 | 18 |
+
+| A PUT takes 150 ms | Append p99 | Effect p50 | Effect p99 | PUTs/s | Effects missing from the log | Lost appends | Hot lane, sends/s |
+|---|---|---|---|---|---|---|---|
+| none | 2 | 6 | 6 | 3 | 137 | 274 | 333 |
+| reservation | 2 | 241 | 421 | 19 | 0 | 99 | 333 |
+| attempt | 2 | 239 | 419 | 19 | 0 | 99 | 6 |
+| acknowledgement | 414 | 237 | 418 | 19 | 0 | 0 | 6 |
+| intent | 2 | 156 | 276 | 213 | 106 | 274 | 6 |
+
+- **No gate** loses the record of over 100 effects, which producers' retries then repeat.
+- **Waiting for the attempt** has the reservation's latency and cost, and a thirtieth of its rate on one lane. That rate is the only thing that the reservation's extra rules buy in these figures.
+- **Waiting before the acknowledgement** alone loses no append, at 70 to 200 times the append's latency. A lost append had no effect, and its producer can repeat it, so we do not pay that.
+- **An intent for each send** is the fastest gate, because it waits for no batch. Its PUTs grow with the load, to 21,000 a second at 100 times Balsa. A restore would know the effect but lack its cause, so a repeated event would cause it again under another key.
+
 ## Exploration
 `bin/simulate explore 1 1 1` adds reservations, uploads and a restore at any step to the exhaustive exploration, with the old cluster's requests still in flight:
 no violation in 34.5M states of 32 contracts.

@@ -9,6 +9,7 @@ import dev.surety.harness.cluster.ProcessSpec;
 import dev.surety.harness.cluster.Waits;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -47,7 +48,10 @@ public final class MockObjectStore implements AutoCloseable {
     System.setProperty("sun.net.httpserver.nodelay", "true");
     server =
         HttpServer.create(
-            new InetSocketAddress(PortRange.HOST, 0), 1024, BUCKET_PATH, this::handleRequest);
+            new InetSocketAddress(InetAddress.ofLiteral(PortRange.HOST), 0),
+            1024,
+            BUCKET_PATH,
+            this::handleRequest);
     server.setExecutor(executor);
     server.start();
   }
