@@ -30,7 +30,14 @@ CPU time of one `set-account`, in one thread with a memory store, on a shared ma
 | In a table, with linear merges | 0.24 ms | 0.20 ms | 77 bytes |
 | 10 accounts | 0.03 ms | 0.05 ms | 73 bytes |
 
-`account-change` on 12 cores of a busy machine, before the linear merges: the slowest append took 48.6 ms with the changes, and 42.0 ms in the 30 s without any.
+`account-change` on 12 cores of a busy machine, one run each. The floor of 100 ms is reached, and the goal of 20 ms is not, also without a change.
+The workload's obligations name no account, so the accounts are idle.
+
+| | `append_max_ms` | `baseline_append_max_ms` | `change_max_ms` | Violations |
+|---|---|---|---|---|
+| This build, before the linear merges | 48.6 | 42.0 | 125 | 0 |
+| This build | 34.0 | 27.8 | 105 | 0 |
+| 0.3.0 | 378.4 | 57.2 | 933 | 0 |
 
 **Checked on processes:** three nodes of 0.3.0 with 60,000 accounts and four obligations in doubt were upgraded one by one. Accounts were changed or removed before and after, every node was killed, and one lost its disk.
 Each doubt was settled at its old URL, and each new obligation at the new one.
