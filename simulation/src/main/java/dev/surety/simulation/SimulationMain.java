@@ -5,6 +5,7 @@ import dev.surety.simulation.cluster.SimulatedCluster;
 import dev.surety.simulation.consensus.ConsensusSimulation;
 import dev.surety.simulation.explore.Explorer;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -43,8 +44,12 @@ public final class SimulationMain {
           .forEach(seed -> run.runSeed(simulation, seed));
     } else {
       int restoreCount = arguments.length > 3 ? Integer.parseInt(arguments[3]) : 0;
-      var bounds = new Explorer.Bounds((int) first, second, restoreCount);
-      Explorer.listContracts().parallelStream().forEach(contract -> run.explore(contract, bounds));
+      for (var replies : List.of(Explorer.Replies.ALL, Explorer.Replies.OF_COPY)) {
+        var bounds = new Explorer.Bounds((int) first, second, restoreCount, replies);
+        Explorer.listContracts().parallelStream()
+            .filter(contract -> replies == Explorer.Replies.ALL || contract.hasLookupLagMs())
+            .forEach(contract -> run.explore(contract, bounds));
+      }
     }
     System.out.println(run.violationCount + " violations; " + run.totals);
     System.exit(run.violationCount.get() == 0 ? 0 : 1);
@@ -77,6 +82,6 @@ public final class SimulationMain {
     if (result.violation() != null) {
       violationCount.incrementAndGet();
     }
-    System.out.println(contract.toString().replace('\n', ' ') + result);
+    System.out.println(contract.toString().replace('\n', ' ') + bounds.replies() + " " + result);
   }
 }

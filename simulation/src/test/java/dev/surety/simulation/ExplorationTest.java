@@ -18,4 +18,16 @@ class ExplorationTest {
               assertThat(result.stateCount()).isGreaterThan(100);
             });
   }
+
+  @Test
+  void findsNoViolationWithUnconfirmedAndDiscountedReplies() {
+    var bounds = new Explorer.Bounds(2, 1, 0, Explorer.Replies.ALL);
+    Explorer.listContracts().parallelStream()
+        .filter(contract -> !contract.getPrepare())
+        .forEach(
+            contract ->
+                assertThat(new Explorer(contract, bounds).explore().violation())
+                    .as(contract.toString())
+                    .isNull());
+  }
 }

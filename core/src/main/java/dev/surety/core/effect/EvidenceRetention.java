@@ -63,7 +63,7 @@ public final class EvidenceRetention {
    *
    * @param isFinal no later call can prove more, so a barred key ends the doubt as outcome_unknown
    */
-  public static Evidence discountReply(Evidence reply, boolean isFinal) {
+  static Evidence discountReply(Evidence reply, boolean isFinal) {
     Evidence.Builder result = reply.toBuilder().clearLapsedAttemptNumbers();
     if (reply.getKind() == EvidenceKind.EVIDENCE_KIND_ABORTED) {
       result

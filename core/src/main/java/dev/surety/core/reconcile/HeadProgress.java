@@ -3,7 +3,6 @@ package dev.surety.core.reconcile;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.surety.core.effect.Contracts;
-import dev.surety.core.effect.EffectRules;
 import dev.surety.core.effect.EvidenceRetention;
 import dev.surety.core.effect.Step;
 import dev.surety.protocol.Attempt;
@@ -137,14 +136,6 @@ final class HeadProgress {
     String cursor = kind == CallKind.CALL_KIND_ABORT ? abortCursor : "";
     abortCursor = "";
     return kind == CallKind.CALL_KIND_PREPARE ? prepareCursor : cursor;
-  }
-
-  /** A provider that refuses every abort, as for a full quota, may still show the effect. */
-  boolean needsLookupAfterAbort(OpenObligation obligation, Contract contract) {
-    return lastCallWasAbort
-        && contract.hasLookupLagMs()
-        && EffectRules.isWithdrawn(obligation)
-        && !obligation.getAccepted();
   }
 
   /** Whether the key window is over for certain, whatever the wall clocks have done. */

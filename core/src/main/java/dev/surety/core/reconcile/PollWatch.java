@@ -1,5 +1,6 @@
 package dev.surety.core.reconcile;
 
+import dev.surety.core.effect.ReplyRules;
 import dev.surety.core.leader.LeaderContext;
 import dev.surety.core.port.RefusalLog;
 import dev.surety.protocol.CallKind;
@@ -20,15 +21,15 @@ final class PollWatch {
   /** When the previous poll was rejected, or Long.MIN_VALUE if it was not. */
   private long rejectionNs = Long.MIN_VALUE;
 
-  /** Returns {@code reply}, or UNKNOWN if other work has succeeded between two rejections. */
-  Evidence classifyReply(LeaderContext context, OpenObligation obligation, Evidence reply) {
-    if (reply.getOutdatedSettings()
-        || (reply.getKind() != EvidenceKind.EVIDENCE_KIND_MISCONFIGURED
-            && reply.getKind() != EvidenceKind.EVIDENCE_KIND_REFUSED)) {
+  /**
+   * Counts the reply to a poll. Returns whether other work has succeeded between two rejections.
+   */
+  boolean recordReply(LeaderContext context, OpenObligation obligation, Evidence reply) {
+    if (!ReplyRules.isRejectedPoll(obligation, reply)) {
       if (reply.getKind() == EvidenceKind.EVIDENCE_KIND_PENDING) {
         rejectionNs = Long.MIN_VALUE;
       }
-      return reply;
+      return false;
     }
     long nowNs = context.getMonotonicNs();
     long ageNs = rejectionNs == Long.MIN_VALUE ? 0 : nowNs - rejectionNs;
@@ -46,8 +47,6 @@ final class PollWatch {
       // The first query of a scope also makes the log follow it.
       othersSucceed |= log.acceptsOtherWork(scope, ageNs, ageNs);
     }
-    return othersSucceed && !obligation.getAcceptanceInDoubt()
-        ? reply.toBuilder().setKind(EvidenceKind.EVIDENCE_KIND_UNKNOWN).build()
-        : reply;
+    return othersSucceed;
   }
 }

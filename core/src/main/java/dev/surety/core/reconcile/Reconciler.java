@@ -180,12 +180,12 @@ public final class Reconciler {
 
   /** A call counts until its evidence is committed, by this leader or a later one. */
   public boolean hasCallInFlight() {
-    return lanes.hasCallInFlight() || calls.isForwardingEvidence();
+    return lanes.hasCallInFlight() || calls.replies.isForwardingEvidence();
   }
 
   /** Starts no further call. Calls in flight finish, and their evidence goes to the next leader. */
   public void close() {
-    calls.close();
+    calls.replies.close();
     resolutions.close();
     lanes.clear();
   }

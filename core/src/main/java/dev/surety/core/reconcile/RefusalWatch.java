@@ -52,21 +52,19 @@ final class RefusalWatch {
         : 0;
   }
 
-  /** Returns {@code refusal} with its duration, and as INVALID if it is final. */
-  Evidence classifyRefusal(
+  long getElapsedMs(long nowNs) {
+    return earlierElapsedMs + NANOSECONDS.toMillis(nowNs - firstRefusalNs);
+  }
+
+  /** Counts {@code refusal}, and returns whether it is final. */
+  boolean recordRefusal(
       Evidence refusal, ProviderDefinition provider, long callStartNs, long nowNs) {
-    long elapsedMs = earlierElapsedMs + NANOSECONDS.toMillis(nowNs - firstRefusalNs);
+    long elapsedMs = getElapsedMs(nowNs);
     long timeoutMs =
         provider.getRefusalTimeoutMs() > 0 ? provider.getRefusalTimeoutMs() : DEFAULT_TIMEOUT_MS;
-    boolean isFinal =
-        refusal.getReplayed()
-            ? elapsedMs >= getReplayTimeoutMs(provider, timeoutMs)
-            : confirmRefusal(callStartNs, nowNs) || elapsedMs >= timeoutMs;
-    Evidence.Builder result = refusal.toBuilder().setRefusedForMs(elapsedMs);
-    if (isFinal && !refusal.getOutdatedSettings()) {
-      result.setKind(EvidenceKind.EVIDENCE_KIND_INVALID);
-    }
-    return result.build();
+    return refusal.getReplayed()
+        ? elapsedMs >= getReplayTimeoutMs(provider, timeoutMs)
+        : confirmRefusal(callStartNs, nowNs) || elapsedMs >= timeoutMs;
   }
 
   /**

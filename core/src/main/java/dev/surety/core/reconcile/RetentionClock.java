@@ -3,15 +3,11 @@ package dev.surety.core.reconcile;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import dev.surety.core.effect.Contracts;
-import dev.surety.core.effect.EffectRules;
 import dev.surety.core.effect.EvidenceRetention;
 import dev.surety.core.leader.LeaderContext;
 import dev.surety.core.port.TimeRange;
 import dev.surety.protocol.CallKind;
 import dev.surety.protocol.Command;
-import dev.surety.protocol.Evidence;
-import dev.surety.protocol.EvidenceKind;
 import dev.surety.protocol.OpenObligation;
 import dev.surety.protocol.ProviderDefinition;
 import dev.surety.protocol.RecordProgress;
@@ -110,28 +106,10 @@ final class RetentionClock {
         : now.getMaxDistanceMs(noEffectBefore.wallMs());
   }
 
-  /**
-   * Returns {@code reply} without the proof that it is too late for.
-   *
-   * @param obligation the state before the call
-   */
-  Evidence limitReply(
-      LeaderContext context,
-      OpenObligation obligation,
-      ProviderDefinition provider,
-      Evidence reply) {
-    CallKind kind = reply.getCallKind();
-    if ((reply.getKind() != EvidenceKind.EVIDENCE_KIND_ABORTED
-            && reply.getKind() != EvidenceKind.EVIDENCE_KIND_ABSENT)
-        || !EffectRules.mayHaveEffect(obligation)
-        || isEffectRetained(context, provider, kind)) {
-      return reply;
-    }
-    boolean lookupCanProve =
-        !obligation.getAccepted() && Contracts.canProveAbsenceByLookup(provider.getContract());
+  /** Whether the retention for a call of {@code kind} has ended even by the earliest wall time. */
+  boolean hasRetentionEnded(LeaderContext context, ProviderDefinition provider, CallKind kind) {
     long minWallAgeMs = context.getWallMs() - noEffectBefore.wallMs();
-    return EvidenceRetention.discountReply(
-        reply, !lookupCanProve && !isWithinRetention(context, provider, kind, minWallAgeMs, 0));
+    return !isWithinRetention(context, provider, kind, minWallAgeMs, 0);
   }
 
   /** The wall clock can step back, and the monotonic clock stops in a suspended machine. */

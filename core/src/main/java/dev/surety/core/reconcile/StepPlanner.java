@@ -5,9 +5,10 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.surety.core.effect.Attempts;
 import dev.surety.core.effect.Contracts;
 import dev.surety.core.effect.EffectRules;
-import dev.surety.core.effect.PendingReplies;
+import dev.surety.core.effect.Observation;
 import dev.surety.core.effect.ProviderSettings;
 import dev.surety.core.effect.Step;
+import dev.surety.core.effect.StepRules;
 import dev.surety.core.leader.LeaderContext;
 import dev.surety.core.port.TimeRange;
 import dev.surety.core.state.PartitionState;
@@ -20,9 +21,10 @@ import dev.surety.protocol.ProviderDefinition;
 import dev.surety.protocol.ReviewObligation;
 import dev.surety.protocol.Rule;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Feeds the effect rules with the leader's clocks, and delays their step by backoff. */
+/** Gives {@link StepRules} the leader's observations, and delays their step by backoff. */
 final class StepPlanner {
   private static final long FIRST_IDLE_DELAY_MS = 100;
   private static final long MAX_IDLE_DELAY_MS = 30_000;
@@ -84,42 +86,19 @@ final class StepPlanner {
     if (progress != null && EffectRules.mayHaveEffect(obligation)) {
       progress.retention.observeObligation(obligation, nowNs);
       progress.awaitsLapse =
-          canLookupProveAbsence(obligation, contract) && !Attempts.haveLapsed(obligation, lapsed);
+          StepRules.canLookupProveAbsence(obligation, contract)
+              && !Attempts.haveLapsed(obligation, lapsed);
     }
     boolean windowOver = progress != null && progress.isKeyWindowOver(obligation, contract, nowNs);
     OpenObligation current = EffectRules.advanceTime(obligation, contract, now, windowOver);
-    boolean lookedUp = progress != null && hasLookedUp(progress, obligation, provider);
-    Step step = EffectRules.decideStepWithoutGivingUp(current, provider, now, lookedUp);
-    if (EffectRules.mayResendUnconfirmed(current, contract, now)
-        && state.hasCommitted(Rule.UNCONFIRMED_RESENDS)) {
-      step = Step.SEND;
+    if (progress != null && EffectRules.needsAbortForProof(current, contract)) {
+      progress.observeClosedKeyWindow(nowNs);
     }
-    if (progress != null) {
-      step = selectProvingCall(step, progress, current, provider, lapsed);
-    }
-    // A pause must not cost the answer that the next call would get.
-    boolean callDelayed = progress != null && progress.pausedSinceLastReply && step != Step.WAIT;
     boolean watched = context.getMonotonicNs() >= watchEndNs;
-    // Nor must a late lapse cost the lookup that it makes conclusive.
-    boolean lookupCanProve =
-        step == Step.LOOKUP
-            && progress != null
-            && canLookupProveAbsence(obligation, contract)
-            && progress.retention.isEffectRetained(context, provider, CallKind.CALL_KIND_LOOKUP);
-    // The lane's next effect must not overtake a running job.
-    boolean jobMayRun =
-        PendingReplies.mayStillRun(current, provider.getDoubtTimeoutMs(), nowMs)
-            || (!watched && PendingReplies.hasPendingReply(current));
-    if (watched
-        && !jobMayRun
-        && !callDelayed
-        && !lookupCanProve
-        && EffectRules.decideStep(current, provider, now, lapsed, lookedUp) == Step.GIVE_UP) {
-      step = Step.GIVE_UP;
-    }
-    if (!jobMayRun && EffectRules.isDoubtFinal(current, contract, lapsed)) {
-      step = Step.GIVE_UP;
-    }
+    Predicate<Observation> observed =
+        observation ->
+            progress != null && isObserved(observation, progress, obligation, provider, watched);
+    Step step = StepRules.decideStep(current, provider, now, lapsed, observed);
     if (step == Step.SETTLE_WITHDRAWN || step == Step.GIVE_UP || !current.equals(obligation)) {
       ReviewObligation.Builder review =
           ReviewObligation.newBuilder()
@@ -140,10 +119,8 @@ final class StepPlanner {
       dueNs = nowNs + MILLISECONDS.toNanos(delayMs);
     } else if (progress != null) {
       progress.applySettings(obligation);
-      verifiesSettings = outdated && shouldVerifySettings(progress, obligation, provider);
-      if (verifiesSettings) {
-        step = Step.LOOKUP;
-      } else {
+      verifiesSettings = StepRules.verifiesSettings(obligation, contract, observed);
+      if (!verifiesSettings) {
         dueNs = progress.getNextCallNs(step, obligation, provider, outdated, nowMs);
         if (step == Step.LOOKUP && !obligation.getAccepted()) {
           dueNs = Math.min(dueNs, getProvingLookupNs(progress, contract, lapses));
@@ -177,6 +154,38 @@ final class StepPlanner {
             EffectRules.getPinnedFingerprint(obligation));
   }
 
+  private boolean isObserved(
+      Observation observation,
+      HeadProgress progress,
+      OpenObligation obligation,
+      ProviderDefinition provider,
+      boolean isWatched) {
+    RetentionClock retention = progress.retention;
+    return switch (observation) {
+      case LOOKED_UP -> hasLookedUp(progress, obligation, provider);
+      case LAST_CALL_WAS_ABORT -> progress.lastCallWasAbort;
+      case LOOKUP_CAN_PROVE ->
+          retention.isEffectRetained(context, provider, CallKind.CALL_KIND_LOOKUP);
+      case ABORT_CAN_PROVE ->
+          retention.isEffectRetained(context, provider, CallKind.CALL_KIND_ABORT);
+      case ABORT_IS_URGENT -> isAbortUrgent(progress, provider);
+      case NEEDS_LOOKUP_BEFORE_ABORT ->
+          progress.needsLookupBeforeAbort(isAbortUrgent(progress, provider));
+      case DOUBT_WATCHED -> isWatched;
+      case PAUSED_SINCE_LAST_REPLY -> progress.pausedSinceLastReply;
+      case HAS_UNTRIED_SETTINGS ->
+          isBlockedByOutdatedSettings(obligation, provider)
+              && shouldVerifySettings(progress, obligation, provider);
+      case RESENDS_UNCONFIRMED -> state.hasCommitted(Rule.UNCONFIRMED_RESENDS);
+      case REFUSAL_IS_FINAL, OTHER_WORK_SUCCEEDS, EFFECT_RETAINED, RETENTION_ENDED ->
+          throw new IllegalArgumentException("observation: " + observation + " is about a reply");
+    };
+  }
+
+  private boolean isAbortUrgent(HeadProgress progress, ProviderDefinition provider) {
+    return progress.retention.isRetentionEnding(context, provider, CallKind.CALL_KIND_ABORT);
+  }
+
   private boolean hasLookedUp(
       HeadProgress progress, OpenObligation obligation, ProviderDefinition provider) {
     if (obligation.getAccepted()) {
@@ -189,45 +198,6 @@ final class StepPlanner {
         || (!evidence.isEmpty()
             && evidence.getLast().getKind() == EvidenceKind.EVIDENCE_KIND_ABSENT
             && evidence.getLast().getAttemptNumber() == obligation.getHistory().getAttemptCount());
-  }
-
-  /** Chooses between an abort and a lookup by what the provider still remembers. */
-  private Step selectProvingCall(
-      Step step,
-      HeadProgress progress,
-      OpenObligation obligation,
-      ProviderDefinition provider,
-      List<Integer> lapsedAttemptNumbers) {
-    Contract contract = provider.getContract();
-    if (step == Step.ABORT && progress.needsLookupAfterAbort(obligation, contract)) {
-      return Step.LOOKUP;
-    }
-    boolean needsAbort = EffectRules.needsAbortForProof(obligation, contract);
-    if (!needsAbort && !(step == Step.ABORT && canLookupProveAbsence(obligation, contract))) {
-      return step;
-    }
-    boolean abortCanProve =
-        progress.retention.isEffectRetained(context, provider, CallKind.CALL_KIND_ABORT);
-    if (needsAbort) {
-      progress.observeClosedKeyWindow(context.getMonotonicNs());
-    }
-    boolean isUrgent =
-        progress.retention.isRetentionEnding(context, provider, CallKind.CALL_KIND_ABORT);
-    if (needsAbort
-        && !contract.hasKeyRetentionMs()
-        && !isUrgent
-        && !EffectRules.hasInconclusiveSend(obligation)
-        && (EffectRules.hasAcknowledgedSend(obligation)
-            || !Attempts.haveLapsed(obligation, lapsedAttemptNumbers))) {
-      return step; // An abort now would end a running job, or a request that is only slow.
-    }
-    boolean prefersLookup =
-        !abortCanProve || (needsAbort && progress.needsLookupBeforeAbort(isUrgent));
-    return prefersLookup && contract.hasLookupLagMs() ? Step.LOOKUP : Step.ABORT;
-  }
-
-  private static boolean canLookupProveAbsence(OpenObligation obligation, Contract contract) {
-    return Contracts.canProveAbsenceByLookup(contract) && !obligation.getAccepted();
   }
 
   private boolean shouldVerifySettings(

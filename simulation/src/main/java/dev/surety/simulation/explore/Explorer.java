@@ -4,11 +4,14 @@ import dev.surety.core.effect.Attempts;
 import dev.surety.core.effect.EffectRules;
 import dev.surety.core.effect.EvidenceRules;
 import dev.surety.core.effect.Step;
+import dev.surety.core.effect.StepRules;
 import dev.surety.core.port.TimeRange;
 import dev.surety.protocol.Attempt;
+import dev.surety.protocol.AttemptHistory;
 import dev.surety.protocol.CallKind;
 import dev.surety.protocol.Cause;
 import dev.surety.protocol.Contract;
+import dev.surety.protocol.Evidence;
 import dev.surety.protocol.EvidenceKind;
 import dev.surety.protocol.OpenObligation;
 import dev.surety.protocol.ProviderDefinition;
@@ -23,11 +26,13 @@ import dev.surety.simulation.explore.World.Request;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,12 +45,25 @@ public final class Explorer {
   private static final long DEADLINE_MS = 1_000;
   private static final long FAR_FUTURE_MS = 1L << 50;
 
+  /** Which replies are explored. A leader's steps are always explored with every observation. */
+  public enum Replies {
+    BASIC,
+    /** Also unconfirmed sends, rejected polls, and proofs that a leader discounts without need. */
+    ALL,
+    /** As BASIC, for a copy that has kept its original's key after a restore. */
+    OF_COPY
+  }
+
   /**
    * @param attemptCount for the head of the lane; the obligation behind it gets one
    * @param messageCount requests and replies in flight at once
    * @param restoreCount restores from an archive. With 0, there is no barrier
    */
-  public record Bounds(int attemptCount, int messageCount, int restoreCount) {
+  public record Bounds(int attemptCount, int messageCount, int restoreCount, Replies replies) {
+    public Bounds(int attemptCount, int messageCount, int restoreCount) {
+      this(attemptCount, messageCount, restoreCount, Replies.BASIC);
+    }
+
     public Bounds(int attemptCount, int messageCount) {
       this(attemptCount, messageCount, 0);
     }
@@ -56,6 +74,10 @@ public final class Explorer {
    */
   public record Result(int stateCount, @Nullable String violation) {}
 
+  /** All that the choice of a step depends on. */
+  private record Situation(OpenObligation open, int lapsedThrough, boolean isQuiet) {}
+
+  private final Map<Situation, Set<Step>> stepsBySituation = new HashMap<>();
   private final Contract contract;
   private final ProviderDefinition provider;
   private final ProviderModel providerModel;
@@ -68,7 +90,7 @@ public final class Explorer {
     this.bounds = bounds;
     provider =
         ProviderDefinition.newBuilder().setContract(contract).setDoubtTimeoutMs(1L << 40).build();
-    providerModel = new ProviderModel(contract);
+    providerModel = new ProviderModel(contract, bounds.replies());
     archiveModel = new ArchiveModel(provider, bounds.restoreCount());
   }
 
@@ -137,7 +159,6 @@ public final class Explorer {
   private void listReconcilerSteps(
       World world, int index, OpenObligation open, BiConsumer<String, World> steps) {
     Item item = world.lane().get(index);
-    List<Integer> lapsed = IntStream.rangeClosed(1, item.lapsedThrough()).boxed().toList();
     int attemptCount = open.getHistory().getAttemptCount();
     // doubt_timeout, and without request_lifetime key_retention, outlast every request.
     // Work that the provider keeps reporting as pending can take longer than any timeout.
@@ -145,18 +166,8 @@ public final class Explorer {
     boolean quiet =
         item.lapsedThrough() == attemptCount
             && (item.remote().workingCount() == 0 || reportedPending);
-    if (EffectRules.decideStep(
-            open, provider, TimeRange.of(quiet ? FAR_FUTURE_MS : 0), lapsed, true)
-        == Step.GIVE_UP) {
-      steps.accept(
-          "give up " + index,
-          world.settle(index, EffectRules.createFailure(Cause.CAUSE_OUTCOME_UNKNOWN, "")));
-    }
-    for (boolean lookedUp : new boolean[] {true, false}) {
-      Step step = EffectRules.decideStep(open, provider, TimeRange.of(0), lapsed, lookedUp);
-      if (lookedUp && EffectRules.needsAbortForProof(open, contract)) {
-        step = Step.ABORT;
-      }
+    var situation = new Situation(open, item.lapsedThrough(), quiet);
+    for (Step step : stepsBySituation.computeIfAbsent(situation, this::decideSteps)) {
       if ((step == Step.SEND || step == Step.PREPARE)
           && !ArchiveModel.permitsRequest(world, open)) {
         continue;
@@ -209,9 +220,31 @@ public final class Explorer {
         case PREPARE ->
             steps.accept(
                 label, world.addMessage(new Request(index, CallKind.CALL_KIND_PREPARE, 0, 0, "")));
-        case GIVE_UP, WAIT -> {}
+        case GIVE_UP ->
+            steps.accept(
+                label,
+                world.settle(index, EffectRules.createFailure(Cause.CAUSE_OUTCOME_UNKNOWN, "")));
+        case WAIT -> {}
       }
     }
+  }
+
+  /** Returns the steps that a leader can choose with any observations. */
+  private Set<Step> decideSteps(Situation situation) {
+    List<Integer> lapsed = IntStream.rangeClosed(1, situation.lapsedThrough()).boxed().toList();
+    LongFunction<Set<Step>> decideAt =
+        timeMs ->
+            Observations.listResults(
+                Map.of(),
+                observed ->
+                    StepRules.decideStep(
+                        situation.open(), provider, TimeRange.of(timeMs), lapsed, observed));
+    Set<Step> steps = EnumSet.copyOf(decideAt.apply(0));
+    steps.addAll(decideAt.apply(contract.getLookupLagMs()));
+    if (situation.isQuiet() && decideAt.apply(FAR_FUTURE_MS).contains(Step.GIVE_UP)) {
+      steps.add(Step.GIVE_UP);
+    }
+    return steps;
   }
 
   private void listClockSteps(
@@ -267,7 +300,36 @@ public final class Explorer {
         ? world.settle(reply.index(), transition.outcome())
         : world.withItem(
             reply.index(),
-            item.withOpen(ArchiveModel.awaitHandle(world, open, transition.obligation())));
+            item.withOpen(
+                ArchiveModel.awaitHandle(
+                    world, open, listEvidence(transition.obligation(), reply.evidence()))));
+  }
+
+  /**
+   * Keeps what the rules read of the listed evidence: whether the last pending reply was
+   * unconfirmed, and if so whether the last reply was absent.
+   */
+  private static OpenObligation listEvidence(OpenObligation open, Evidence reply) {
+    List<Evidence> listed = open.getHistory().getEvidenceList();
+    boolean isUnconfirmed =
+        reply.getKind() == EvidenceKind.EVIDENCE_KIND_PENDING
+            ? reply.getAcknowledged()
+            : !listed.isEmpty();
+    if (!isUnconfirmed && listed.isEmpty()) {
+      return open;
+    }
+    AttemptHistory.Builder history = open.getHistory().toBuilder().clearEvidence();
+    if (isUnconfirmed) {
+      history
+          .addEvidenceBuilder()
+          .setKind(EvidenceKind.EVIDENCE_KIND_PENDING)
+          .setCallKind(CallKind.CALL_KIND_SEND)
+          .setAcknowledged(true);
+      if (reply.getKind() == EvidenceKind.EVIDENCE_KIND_ABSENT) {
+        history.addEvidenceBuilder().setKind(EvidenceKind.EVIDENCE_KIND_ABSENT);
+      }
+    }
+    return open.toBuilder().setHistory(history).build();
   }
 
   private List<String> getTrace(Map<World, World> parents, World last) {

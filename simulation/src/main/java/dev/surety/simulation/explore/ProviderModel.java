@@ -1,24 +1,35 @@
 package dev.surety.simulation.explore;
 
-import dev.surety.core.effect.EvidenceRetention;
+import dev.surety.core.effect.Observation;
+import dev.surety.core.effect.ReplyRules;
+import dev.surety.core.restore.RestorePolicy;
+import dev.surety.protocol.CallKind;
 import dev.surety.protocol.Contract;
 import dev.surety.protocol.Evidence;
 import dev.surety.protocol.EvidenceKind;
 import dev.surety.protocol.OpenObligation;
+import dev.surety.simulation.explore.Explorer.Replies;
 import dev.surety.simulation.explore.World.Item;
 import dev.surety.simulation.explore.World.KeyRecord;
 import dev.surety.simulation.explore.World.Remote;
 import dev.surety.simulation.explore.World.Reply;
 import dev.surety.simulation.explore.World.Request;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiConsumer;
 
 /** Everything that a provider may do without breaking its contract. */
 final class ProviderModel {
   private final Contract contract;
+  private final Replies replies;
 
-  ProviderModel(Contract contract) {
+  /** The observations for a reply of a provider that has forgotten nothing. */
+  private final Map<Observation, Boolean> retained;
+
+  ProviderModel(Contract contract, Replies replies) {
     this.contract = contract;
+    this.replies = replies;
+    retained = replies == Replies.ALL ? Map.of() : Map.of(Observation.EFFECT_RETAINED, true);
   }
 
   /** Lists the ways to handle {@code request}, which {@code world} no longer has in flight. */
@@ -26,13 +37,12 @@ final class ProviderModel {
     Remote remote = world.lane().get(request.index()).remote();
     BiConsumer<EvidenceKind, Remote> answer =
         (kind, after) ->
-            steps.accept(
-                "provider answers " + request + " with " + kind,
-                updateRemote(world, request.index(), after)
-                    .addMessage(new Reply(request.index(), createEvidence(request, kind).build())));
+            listReplies(
+                world, request, createEvidence(request, kind).build(), after, retained, steps);
     switch (request.kind()) {
       case CALL_KIND_SEND -> {
         listSendReplies(selectObject(remote, request), answer);
+        listUnconfirmedReplies(world, request, selectObject(remote, request), steps);
         if (request.number()
             > 1) { // Without an earlier attempt, the rules treat it like THROTTLED.
           answer.accept(EvidenceKind.EVIDENCE_KIND_REFUSED, selectObject(remote, request));
@@ -40,6 +50,10 @@ final class ProviderModel {
       }
       case CALL_KIND_LOOKUP -> {
         listLookupReplies(remote, answer);
+        OpenObligation open = world.lane().get(request.index()).open();
+        if (replies == Replies.ALL && open != null && open.getAccepted()) {
+          answer.accept(EvidenceKind.EVIDENCE_KIND_REFUSED, remote);
+        }
         listForgetfulReply(world, request, EvidenceKind.EVIDENCE_KIND_ABSENT, remote, steps);
       }
       case CALL_KIND_ABORT -> {
@@ -99,11 +113,55 @@ final class ProviderModel {
     Remote before = world.lane().get(request.index()).remote();
     if (before.effectCount() > 0
         && (before.key() == KeyRecord.NONE || !contract.hasKeyRetentionMs())) {
-      Evidence reply = EvidenceRetention.discountReply(createEvidence(request, kind).build(), true);
+      Evidence reply = createEvidence(request, kind).build();
+      listReplies(world, request, reply, after, Map.of(Observation.EFFECT_RETAINED, false), steps);
+    }
+  }
+
+  /** A 2xx that proves nothing comes from a proxy, or from a provider that has queued the work. */
+  private void listUnconfirmedReplies(
+      World world, Request request, Remote remote, BiConsumer<String, World> steps) {
+    if (replies != Replies.ALL || !contract.hasLookupLagMs() || request.index() > 0) {
+      return;
+    }
+    Evidence reply =
+        createEvidence(request, EvidenceKind.EVIDENCE_KIND_PENDING).setAcknowledged(true).build();
+    listReplies(world, request, reply, remote, retained, steps);
+    listSendReplies(
+        remote,
+        (kind, after) -> {
+          if (kind == EvidenceKind.EVIDENCE_KIND_PENDING) {
+            listReplies(world, request, reply, after, retained, steps);
+          }
+        });
+  }
+
+  /** Lists the evidence that a leader with any observations makes of {@code reply}. */
+  private void listReplies(
+      World world,
+      Request request,
+      Evidence reply,
+      Remote after,
+      Map<Observation, Boolean> fixed,
+      BiConsumer<String, World> steps) {
+    OpenObligation open = world.lane().get(request.index()).open();
+    World answered = updateRemote(world, request.index(), after);
+    String label = "provider answers " + request + " with " + reply.getKind();
+    if (open == null) {
+      steps.accept(label, answered);
+      return;
+    }
+    Evidence received =
+        replies == Replies.OF_COPY && request.kind() == CallKind.CALL_KIND_LOOKUP
+            ? createEvidence(request, RestorePolicy.discountLookupOfCopy(open, reply).getKind())
+                .build()
+            : reply;
+    for (Evidence evidence :
+        Observations.listResults(
+            fixed, observed -> ReplyRules.interpretReply(open, contract, received, observed))) {
       steps.accept(
-          "provider has forgotten the effect, and answers " + request + " with " + kind,
-          updateRemote(world, request.index(), after)
-              .addMessage(new Reply(request.index(), reply)));
+          label + ", which counts as " + evidence.getKind(),
+          answered.addMessage(new Reply(request.index(), evidence)));
     }
   }
 

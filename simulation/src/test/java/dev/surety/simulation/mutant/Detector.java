@@ -20,6 +20,11 @@ record Detector(String searchMethod, String argument, List<Path> additionalClass
     return new Detector("exploreStates", violationPattern, List.of());
   }
 
+  /** As {@link #explore}, with every kind of reply and one message in flight. */
+  static Detector exploreAllReplies(String violationPattern) {
+    return new Detector("exploreAllReplies", violationPattern, List.of());
+  }
+
   /** One of the first 5,000 seeds reports a violation that matches {@code violationPattern}. */
   static Detector simulate(String violationPattern) {
     return new Detector("simulateSeeds", violationPattern, List.of());

@@ -64,6 +64,18 @@ class EffectMutantTest extends MutantTest {
             "",
             Detector.simulate("duplicate effect")),
         new Mutant(
+            "RESEND_UNCONFIRMED_AFTER_KEY_WINDOW",
+            "core.effect.EffectRules",
+            "|| obligation.getKeyWindowClosed() || !contract.hasKeyRetentionMs() || isKeyWindowUncertain",
+            "|| !contract.hasKeyRetentionMs() || isKeyWindowUncertain",
+            Detector.exploreAllReplies("duplicate effect")),
+        new Mutant(
+            "FINAL_DOUBT_NEEDS_NO_LAPSE",
+            "core.effect.StepRules",
+            "EffectRules.isDoubtFinal(obligation, contract, lapsedAttemptNumbers)",
+            "EffectRules.isDoubtFinal(obligation, contract, List.of(1, 2))",
+            Detector.explore("reordered")),
+        new Mutant(
             "KEY_WINDOW_CLOSES_EARLY",
             "core.effect.Contracts",
             "contract.getKeyRetentionMs() / 2;",
@@ -71,13 +83,13 @@ class EffectMutantTest extends MutantTest {
             Detector.simulate("unjustified outcome")),
         new Mutant(
             "ABORT_WITHOUT_LOOKUP",
-            "core.reconcile.StepPlanner",
-            "progress.needsLookupBeforeAbort(isUrgent)",
+            "core.effect.StepRules",
+            "observed.test(NEEDS_LOOKUP_BEFORE_ABORT)",
             "false",
             Detector.simulate("unjustified outcome")),
         new Mutant(
             "ABORT_ACKNOWLEDGED_JOB",
-            "core.reconcile.StepPlanner",
+            "core.effect.StepRules",
             "EffectRules.hasAcknowledgedSend(obligation)",
             "false",
             Detector.simulate("unjustified outcome")),

@@ -22,6 +22,12 @@ class LookupMutantTest extends MutantTest {
             "",
             Detector.explore(WRONG_RESULT)),
         new Mutant(
+            "OLD_REPLY_IS_NOT_DISCOUNTED",
+            "core.effect.ReplyRules",
+            "!observed.test(Observation.EFFECT_RETAINED)",
+            "false",
+            Detector.explore(WRONG_RESULT)),
+        new Mutant(
             "LOOKUP_RETENTION_IS_IGNORED",
             "core.effect.EvidenceRetention",
             "Math.min(contract.getLookupRetentionMs(), limitMs)",
@@ -30,7 +36,7 @@ class LookupMutantTest extends MutantTest {
                 "core.ReplyDeclarationsTest#absentCountsOnlyWithinTheLookupRetention")),
         new Mutant(
             "UNCONFIRMED_REPLY_RESTARTS_THE_RETENTION",
-            "core.reconcile.CallRunner",
+            "core.reconcile.EvidenceBuilder",
             "&& !evidence.getAcknowledged()",
             "",
             Detector.runTest(

@@ -68,7 +68,7 @@ class ProgressMutantTest extends MutantTest {
         new Mutant(
             "SENDER_STOPS_BEFORE_ITS_EVIDENCE",
             "core.reconcile.Reconciler",
-            "calls.isForwardingEvidence()",
+            "calls.replies.isForwardingEvidence()",
             "false",
             Detector.runTest(
                 "core.LateEvidenceTest#repeatsTheEvidenceOfADeposedLeaderUntilItIsCommitted")),

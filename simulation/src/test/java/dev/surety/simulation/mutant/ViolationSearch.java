@@ -30,6 +30,15 @@ public final class ViolationSearch {
         .anyMatch(violation -> violation != null && expected.matcher(violation).find());
   }
 
+  public static boolean exploreAllReplies(String violationPattern) {
+    Pattern expected = Pattern.compile(violationPattern);
+    var bounds = new Explorer.Bounds(2, 1, 0, Explorer.Replies.ALL);
+    return Explorer.listContracts().stream()
+        .filter(contract -> !contract.getPrepare())
+        .map(contract -> new Explorer(contract, bounds).explore().violation())
+        .anyMatch(violation -> violation != null && expected.matcher(violation).find());
+  }
+
   public static boolean simulateSeeds(String violationPattern) {
     return searchSeeds(SimulatedCluster::runSeed, violationPattern);
   }
