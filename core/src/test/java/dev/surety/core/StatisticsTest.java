@@ -39,6 +39,20 @@ class StatisticsTest extends EffectTestBase {
     assertThat(getStatistics().getCounts().getLatencySumMs()).isEqualTo(100_000);
   }
 
+  @Test
+  void reportsTheAgeOfTheCurrentHeadOfALaneThatIsNeverIdle() {
+    fixture = new PartitionFixture(KEYS);
+    fixture.stallsCall = call -> true;
+    fixture.append("s", PartitionFixture.createEvent("a", "t"));
+    advanceSeconds(20);
+    fixture.append("s", PartitionFixture.createEvent("b", "t"));
+    advanceSeconds(2);
+
+    fixture.finishStalledCalls();
+
+    assertThat(getStatistics().getOldestOpenAgeMs()).isEqualTo(2_000);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void reportsTheLagOfAProcessorThatHangsOrHasNoWorker(boolean hasWorker) {

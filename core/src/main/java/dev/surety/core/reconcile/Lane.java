@@ -7,6 +7,7 @@ import dev.surety.core.port.PermitRequest;
 import dev.surety.core.port.PermitSource;
 import dev.surety.core.share.FairShare;
 import dev.surety.core.state.LaneHead;
+import dev.surety.protocol.OpenObligation;
 import org.jspecify.annotations.Nullable;
 
 /** What a leader is doing about one lane. None of it is needed for safety after the term ends. */
@@ -104,6 +105,10 @@ final class Lane {
     this.group = group;
     this.loadedNs = loadedNs;
     id = new Id(head.stream(), group.provider, head.target());
+  }
+
+  void recordDueTime(OpenObligation obligation) {
+    dueAtMs = Math.max(obligation.getRecordedAtMs(), obligation.getNotBeforeMs());
   }
 
   /** A head that has settled gets an instance that is not kept, for a reply that is late. */

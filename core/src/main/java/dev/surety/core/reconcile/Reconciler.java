@@ -245,7 +245,7 @@ public final class Reconciler {
       lanes.removeLane(lane); // A later rescan loads it.
       return;
     }
-    lane.dueAtMs = Math.max(obligation.getRecordedAtMs(), obligation.getNotBeforeMs());
+    lane.recordDueTime(obligation);
     Decision decision = planner.decideStep(lane, offset, obligation);
     if (decision.review() != null) {
       submitReview(lane, decision.review());

@@ -36,6 +36,7 @@ public final class WorkFinder {
     Lane lane = lanes.findLane(head);
     if (lane != null) {
       lanes.updateHead(lane, head);
+      lane.recordDueTime(obligation);
       lanes.markLane(lane);
     } else if (!loader.tryLoad(head, LaneCache.Replacement.ANY)) {
       requestLoad(head);

@@ -4,9 +4,6 @@ import java.util.List;
 
 /** The indexes of lane heads and deadlines, and the cache that is filled from them. */
 class IndexMutantTest extends MutantTest {
-  private static final Detector NO_RESCAN =
-      Detector.runTest("core.LaneCacheTest#sendsEveryLaneOnceWithoutARescan");
-
   @Override
   List<Mutant> listMutants() {
     return List.of(
@@ -46,13 +43,13 @@ class IndexMutantTest extends MutantTest {
             "core.reconcile.LaneCache",
             "onEviction.accept(victim.head);",
             "",
-            NO_RESCAN),
+            Detector.simulate("work never settled")),
         new Mutant(
             "CHILD_CURSOR_DROPS_REQUESTS",
             "core.reconcile.IndexCursor",
             "child.restartKey = child.prefix;",
             "",
-            NO_RESCAN),
+            Detector.runTest("core.LaneCacheTest#sendsEveryLaneOnceWithoutARescan")),
         new Mutant(
             "EVICT_DURING_RESOLUTION",
             "core.reconcile.Lane",
