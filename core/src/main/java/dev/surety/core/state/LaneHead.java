@@ -128,8 +128,8 @@ public record LaneHead(
   }
 
   private static String readText(ByteBuffer buffer, int length) {
-    var text = new String(buffer.array(), buffer.position(), length, UTF_8);
-    buffer.position(buffer.position() + length);
-    return text;
+    byte[] text = new byte[length];
+    buffer.get(text);
+    return new String(text, UTF_8);
   }
 }
