@@ -129,8 +129,8 @@ class WorkerLossTest extends WorkerTestBase {
   }
 
   @Test
-  void rollingKillOfThreeWorkersCountsAsOneLoss() {
-    List<Worker> workers = addWorkers(3);
+  void rollingKillOfFourWorkersCountsAsOneLoss() {
+    List<Worker> workers = addWorkers(4);
     appendTogether(listStreams(200));
 
     for (Worker worker : workers) {

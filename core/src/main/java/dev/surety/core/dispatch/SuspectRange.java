@@ -69,10 +69,7 @@ final class SuspectRange {
     level =
         switch (delivery.level) {
           case NONE -> Level.LOST_ONCE;
-          case LOST_ONCE ->
-              suspectCount > Level.FEW_PER_PARTITION.maxSuspectCount
-                  ? Level.FEW_PER_PARTITION
-                  : Level.ONE_PER_PARTITION;
+          case LOST_ONCE -> getLevelAfterSecondLoss(suspectCount);
           case FEW_PER_PARTITION -> suspectCount > 1 ? Level.ONE_PER_PARTITION : Level.SERIAL;
           case ONE_PER_PARTITION -> Level.SERIAL;
           case SERIAL, EXCLUSIVE -> Level.EXCLUSIVE;
@@ -82,6 +79,16 @@ final class SuspectRange {
     endOffset = delivery.range.endOffset();
   }
 
+  /** Omits the levels that would not have separated the suspects. */
+  private Level getLevelAfterSecondLoss(long suspectCount) {
+    if (suspectCount > Level.FEW_PER_PARTITION.maxSuspectCount) {
+      return Level.FEW_PER_PARTITION;
+    }
+    return suspectCount == 1 && uncountedLossCount > MAX_UNCOUNTED_LOSS_COUNT
+        ? Level.SERIAL
+        : Level.ONE_PER_PARTITION;
+  }
+
   private boolean isEvidence(PendingDelivery delivery) {
     if (delivery.level.isolation != Isolation.ISOLATION_UNSPECIFIED) {
       return delivery.started;
@@ -89,6 +96,6 @@ final class SuspectRange {
     // One deploy ends all old workers, and a delivery can pass through several of them.
     return delivery.level == Level.NONE
         || delivery.slot.connectionIndex >= connectionCountAtLoss
-        || ++uncountedLossCount >= MAX_UNCOUNTED_LOSS_COUNT;
+        || ++uncountedLossCount > MAX_UNCOUNTED_LOSS_COUNT;
   }
 }
