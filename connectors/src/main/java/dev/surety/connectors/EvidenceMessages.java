@@ -17,6 +17,7 @@ import dev.surety.protocol.Limits;
 import dev.surety.protocol.RefusalScope;
 import dev.surety.sdk.Json;
 import dev.surety.sdk.connector.Evidence.Kind;
+import dev.surety.sdk.connector.Evidence.Scope;
 import dev.surety.sdk.connector.ProviderResponse;
 import java.io.IOException;
 import java.time.Duration;
@@ -73,6 +74,7 @@ final class EvidenceMessages {
             .setInconclusive(evidence.kind() == Kind.INCONCLUSIVE)
             .setReplayed(evidence.kind() == Kind.REFUSED && HttpStatuses.isReplayed(response))
             .setAcknowledged(evidence.kind() == Kind.UNKNOWN && response.getStatus() / 100 == 2)
+            .setScopeUnknown(evidence.kind() == Kind.THROTTLED && evidence.scope() == Scope.UNKNOWN)
             .setScope(toMessage(evidence.scope()));
     if (evidence.kind() == Kind.UNCONFIRMED) {
       message.setAcknowledged(true);
@@ -216,11 +218,11 @@ final class EvidenceMessages {
     };
   }
 
-  private static RefusalScope toMessage(dev.surety.sdk.connector.Evidence.Scope scope) {
+  private static RefusalScope toMessage(Scope scope) {
     return switch (scope) {
       case ACCOUNT -> RefusalScope.REFUSAL_SCOPE_ACCOUNT;
       case CALL -> RefusalScope.REFUSAL_SCOPE_CALL;
-      case TARGET -> RefusalScope.REFUSAL_SCOPE_TARGET;
+      case TARGET, UNKNOWN -> RefusalScope.REFUSAL_SCOPE_TARGET;
       case PROVIDER -> RefusalScope.REFUSAL_SCOPE_PROVIDER;
     };
   }

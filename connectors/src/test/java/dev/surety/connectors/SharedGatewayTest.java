@@ -1,12 +1,15 @@
 package dev.surety.connectors;
 
 import static dev.surety.connectors.GatewayFixture.getKindName;
+import static dev.surety.protocol.CallKind.CALL_KIND_LOOKUP;
 import static dev.surety.protocol.CallKind.CALL_KIND_SEND;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.surety.protocol.BudgetReservation;
 import dev.surety.protocol.Evidence;
+import dev.surety.protocol.RefusalScope;
 import dev.surety.protocol.ResourceBudget;
 import java.io.IOException;
 import java.util.List;
@@ -17,6 +20,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** How streams share an origin's connections, the memory of replies and their parser. */
 class SharedGatewayTest {
@@ -110,6 +115,30 @@ class SharedGatewayTest {
 
     memory.release(quiet, "quiet", 50);
     assertThat(countReservations(memory, heavy, TimeUnit.SECONDS.toNanos(10))).isEqualTo(10);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "'', REFUSAL_SCOPE_TARGET, true",
+    "', throttle_scope: target', REFUSAL_SCOPE_TARGET, false",
+    "', throttle_scope: account', REFUSAL_SCOPE_ACCOUNT, false",
+    "', throttle_scope: provider', REFUSAL_SCOPE_PROVIDER, false"
+  })
+  void throttledReplyHasTheDeclaredScope(String setting, RefusalScope scope, boolean isUnknown) {
+    fixture.configure(PROVIDER + setting);
+
+    for (var kind : List.of(CALL_KIND_SEND, CALL_KIND_LOOKUP)) {
+      Evidence evidence = fixture.runCall(kind, 429, "");
+      assertThat(evidence.getScope()).isEqualTo(scope);
+      assertThat(evidence.getScopeUnknown()).isEqualTo(isUnknown);
+    }
+  }
+
+  @Test
+  void refusesAnUnknownThrottleScope() {
+    assertThatThrownBy(() -> fixture.configure(PROVIDER + ", throttle_scope: stream"))
+        .hasMessageContaining("throttle_scope")
+        .hasMessageContaining("expected provider, account or target, actual stream");
   }
 
   private static int countReservations(ReplyMemory memory, BudgetReservation owner, long nowNs) {

@@ -31,6 +31,15 @@ public final class HttpConnector implements Connector {
   private static final String BEARER_TOKEN = "token";
 
   private static final Setting SUCCESS = Setting.optional(ReplyDeclarations.SUCCESS);
+  private static final Setting THROTTLE_SCOPE = Setting.optional("throttle_scope");
+  private static final Map<String, Evidence.Scope> THROTTLE_SCOPES =
+      Map.of(
+          "account",
+          Evidence.Scope.ACCOUNT,
+          "target",
+          Evidence.Scope.TARGET,
+          "provider",
+          Evidence.Scope.PROVIDER);
   private static final JsonPointer STATE_POINTER = JsonPointer.compile("/state");
   private static final Set<String> UNAPPLIED_STATES =
       Set.of("pending", "declined", "aborted", "absent", "invalid");
@@ -53,13 +62,16 @@ public final class HttpConnector implements Connector {
     return List.of(
         Setting.optional(SIGNING_SECRET).asSecret(),
         Setting.optional(BEARER_TOKEN).asSecret(),
-        SUCCESS);
+        SUCCESS,
+        THROTTLE_SCOPE);
   }
 
   @Override
   public void validateSetting(Setting setting, String value) {
     if (setting.equals(SUCCESS)) {
       SuccessRule.parse(value);
+    } else if (setting.equals(THROTTLE_SCOPE) && !THROTTLE_SCOPES.containsKey(value)) {
+      throw new InvalidSettingException("expected provider, account or target, actual " + value);
     }
   }
 
@@ -178,7 +190,7 @@ public final class HttpConnector implements Connector {
               : body.path("result"));
     }
     if (!isSuccessStatus) {
-      return readFailure(call.contract(), response, state);
+      return readFailure(call, response, state);
     }
     if (isCutOff(response)) {
       return Evidence.unknown(
@@ -231,21 +243,31 @@ public final class HttpConnector implements Connector {
         "The reply does not match the provider's success setting: " + describeResponse(response));
   }
 
-  private static Evidence readFailure(Contract contract, ProviderResponse response, String state) {
+  private static Evidence readFailure(Call call, ProviderResponse response, String state) {
     int status = response.getStatus();
     String message = describeResponse(response);
     if (state.equals("applied") || state.equals("pending")) {
       return Evidence.unknown(message);
     }
     return (status == 408 && state.equals("absent"))
-            || contract.notAppliedStatuses().contains(status)
+            || call.contract().notAppliedStatuses().contains(status)
         ? Evidence.notApplied(message)
-        : HttpStatuses.readFailure(status, message);
+        : addThrottleScope(call, HttpStatuses.readFailure(status, message));
+  }
+
+  /** A 429 does not say what it limits. */
+  private static Evidence addThrottleScope(Call call, Evidence evidence) {
+    if (evidence.kind() != Evidence.Kind.THROTTLED) {
+      return evidence;
+    }
+    String name = call.settings().getOrDefault(THROTTLE_SCOPE.name(), "");
+    return evidence.withScope(THROTTLE_SCOPES.getOrDefault(name, Evidence.Scope.UNKNOWN));
   }
 
   private static Evidence readState(Call call, ProviderResponse response, boolean lookup) {
     if (response.getStatus() != 200) {
-      return Evidence.fromStatus(response.getStatus(), describeResponse(response));
+      return addThrottleScope(
+          call, Evidence.fromStatus(response.getStatus(), describeResponse(response)));
     }
     JsonNode body = response.getJson();
     String state = body.path("state").asText();

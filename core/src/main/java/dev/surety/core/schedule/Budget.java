@@ -1,5 +1,6 @@
 package dev.surety.core.schedule;
 
+import dev.surety.core.share.RecentNames;
 import dev.surety.protocol.PermitScope;
 import dev.surety.protocol.ProviderTotals;
 import dev.surety.protocol.ScopeClaim;
@@ -31,6 +32,7 @@ final class Budget extends TimerQueue.Element {
   private final Map<String, Holder> holders = new LinkedHashMap<>();
   private final HolderSelector selector = new HolderSelector();
   private final ProbeSchedule probes = new ProbeSchedule();
+  private final RecentNames activeNodes = new RecentNames();
   private final RateWindow window;
   private final ClaimableSlots claimable = new ClaimableSlots();
   private AdaptiveRate adaptiveRate = new AdaptiveRate();
@@ -115,9 +117,13 @@ final class Budget extends TimerQueue.Element {
     for (long ageUs : report.getStartAgesUsList()) {
       long ageNs = ageUs * Timing.MICROSECOND_NS;
       recordStart(session, nowNs - ageNs, sentNs - ageNs + windowNs);
+      adaptiveRate.recordStart(nowNs - ageNs);
     }
     if (limit.hasConcurrency()) {
       holder.observeCalls(report, limit.concurrency(), nowNs);
+      if (holder.hasWork() || report.getDemandCount() + report.getStartAgesUsCount() > 0) {
+        activeNodes.recordName(session.nodeId, nowNs);
+      }
     }
     holder.report = report;
     holder.reservedCount = newReservedCount;
@@ -154,7 +160,7 @@ final class Budget extends TimerQueue.Element {
   long issueTokens(long nowNs, long roundTripNs) {
     boolean wasThrottled = isThrottled();
     ratePerSecond = adaptiveRate.getRatePerSecond(limit.ratePerSecond(), nowNs);
-    window.setRate(ratePerSecond, nowNs);
+    window.setRate(limit.ratePerSecond(), ratePerSecond, nowNs);
     if (wasThrottled != isThrottled()) {
       holders.values().forEach(Holder::requestDelivery);
     }
@@ -194,7 +200,24 @@ final class Budget extends TimerQueue.Element {
     }
     holder.undeliveredTokensNs.clear();
     holder.revoke = false;
+    if (limit.hasConcurrency() && !id.hasTarget() && holder.session != null) {
+      addOtherNodes(grant, holder, activeNodes.hasOtherName(holder.session.nodeId, nowNs));
+    }
     return grant;
+  }
+
+  private void addOtherNodes(ScopeGrant.Builder grant, Holder receiver, boolean wereActive) {
+    int permitCount = 0;
+    boolean areActive = wereActive;
+    for (Holder holder : holders.values()) {
+      if (!holder.equals(receiver)) {
+        permitCount += holder.report.getUnstartedCount() + holder.inFlightCount;
+        areActive |= holder.hasWork();
+      }
+    }
+    if (areActive) {
+      grant.setOtherPermitCount(permitCount);
+    }
   }
 
   ProviderTotals.Builder createTotals() {
@@ -215,11 +238,14 @@ final class Budget extends TimerQueue.Element {
     long previousResumeNs = adaptiveRate.getResumeNs();
     if (report.hasThrottledStartAgeUs()) {
       long startNs = nowNs - report.getThrottledStartAgeUs() * Timing.MICROSECOND_NS;
-      adaptiveRate.recordThrottled(startNs, limit.ratePerSecond(), getStartsPerSecond(), nowNs);
+      int count = Math.max(1, report.getThrottledCount()); // Release 0.3.0 sends no count.
+      adaptiveRate.recordThrottled(
+          startNs, count, limit.ratePerSecond(), getStartsPerSecond(), nowNs);
     }
     if (report.getRetryAfterUs() > 0 && report.getProviderVersion() >= minRetryAfterVersion) {
-      if (!isThrottled()) { // A new issuer hears of the pause, but not of its cause.
-        adaptiveRate.recordThrottled(nowNs, limit.ratePerSecond(), getStartsPerSecond(), nowNs);
+      // A new issuer hears of the pause, but not of its cause.
+      if (!isThrottled() && !report.getKeepsRate()) {
+        adaptiveRate.recordThrottled(nowNs, 0, limit.ratePerSecond(), getStartsPerSecond(), nowNs);
       }
       adaptiveRate.pauseUntil(nowNs + report.getRetryAfterUs() * Timing.MICROSECOND_NS);
     }

@@ -3,8 +3,9 @@ package dev.surety.core.schedule;
 /**
  * One node's permit count for a provider without a concurrency limit.
  *
- * <p>A permit is held through the attempt's commit and then through the call. While commits take
- * longer than calls, the limit grows by the median of that ratio. See journal/scale.md.
+ * <p>A permit is held through the attempt's commit, the wait for a connection, and the call. While
+ * the first two take longer than calls, the limit grows by the median of that ratio. See
+ * journal/scale.md.
  */
 final class DefaultPermitLimit {
   static final int MIN_PERMIT_COUNT = 1024;
@@ -15,13 +16,17 @@ final class DefaultPermitLimit {
   /** One stalled commit delays every permit, and so raises the limit by this fraction. */
   private static final double STEP_PER_CALL = 0.125;
 
+  /** More permits would lengthen the wait for a connection, until calls miss their send lease. */
+  private static final long MAX_WAIT_NS = 300 * Timing.MILLISECOND_NS;
+
   private double permitCount = MIN_PERMIT_COUNT;
 
   /**
-   * @param callNs includes the wait for a connection
+   * @param waitNs from the commit until the call had a connection
    */
-  void recordCall(long commitNs, long callNs) {
-    boolean grows = commitNs > callNs * (permitCount / MIN_PERMIT_COUNT);
+  void recordCall(long commitNs, long waitNs, long callNs) {
+    boolean grows =
+        waitNs < MAX_WAIT_NS && commitNs + waitNs > callNs * (permitCount / MIN_PERMIT_COUNT);
     double step = grows ? STEP_PER_CALL : -STEP_PER_CALL;
     permitCount = Math.clamp(permitCount + step, MIN_PERMIT_COUNT, MAX_PERMIT_COUNT);
   }

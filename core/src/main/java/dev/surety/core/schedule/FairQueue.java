@@ -1,29 +1,27 @@
 package dev.surety.core.schedule;
 
-import dev.surety.core.port.PermitRequest.Purpose;
+import dev.surety.core.schedule.StreamFlows.Flow;
 import dev.surety.core.share.IndexedHeap;
-import java.util.Arrays;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
-import java.util.Objects;
-import java.util.SequencedMap;
+import java.util.List;
 import java.util.SequencedSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The waiters of one scope on one node. Traffic classes are served in priority order, each up to
- * its quantum per round, so none starves. Within a class, streams are served round robin, and
- * within a stream, the earliest deadline first.
+ * its quantum per round, so none starves. The classes of retries share one turn for every {@link
+ * #GRANTS_PER_RETRY} grants to the others, and the turns that no other class takes.
  */
 final class FairQueue {
   enum Mode {
     NORMAL,
     /** Other classes are served only if no doubt waits. */
     DOUBTS_FIRST,
-    /** Doubts are served only if no other class waits. */
+    /** Doubts and retries are served only if no other class waits. */
     DOUBTS_LAST,
-    /** Each quantum is 1. */
+    /** Each quantum is 1, and retries are not limited. */
     ALTERNATING
   }
 
@@ -37,8 +35,11 @@ final class FairQueue {
     /** The same without the age limit: a retry, or what was recorded just before a restart. */
     SPARSE(1),
     SEND(5),
-    /** Like ADMITTED, for the probes of inner scopes, whose number has no other bound. */
-    PROBE(1);
+    /** Doubts and polls whose obligation or target keeps failing. */
+    RETRIED_DOUBT(1),
+    /** Waiters that hold the token of an inner scope with a fault. */
+    PROBE(1),
+    RETRIED_SEND(1);
 
     final int quantum;
 
@@ -47,16 +48,19 @@ final class FairQueue {
     }
   }
 
-  /** One stream's waiters of one purpose. */
-  private static final class Flow extends IndexedHeap.Element {
-    final IndexedHeap<Waiter> waiters = new IndexedHeap<>(URGENCY_ORDER);
-    long headRecordedMs;
-  }
+  /** One in 14 on a node, and one in 35 from {@link HolderSelector}, add up to a tenth. */
+  private static final int GRANTS_PER_RETRY = 13;
 
-  private static final TrafficClass[] CLASSES = TrafficClass.values();
-  private static final Comparator<Waiter> URGENCY_ORDER =
-      Comparator.<Waiter>comparingLong(waiter -> waiter.deadlineMs)
-          .thenComparingLong(waiter -> waiter.recordedMs);
+  private static final List<TrafficClass> ALL_CLASSES = List.of(TrafficClass.values());
+  private static final List<TrafficClass> HEALTHY_CLASSES =
+      ALL_CLASSES.subList(0, TrafficClass.RETRIED_DOUBT.ordinal());
+  private static final List<TrafficClass> RETRY_CLASSES =
+      ALL_CLASSES.subList(HEALTHY_CLASSES.size(), ALL_CLASSES.size());
+  private static final List<TrafficClass> CLASSES_WITHOUT_DOUBTS =
+      HEALTHY_CLASSES.subList(1, HEALTHY_CLASSES.size());
+  private static final List<TrafficClass> DOUBT_CLASSES =
+      List.of(TrafficClass.DOUBT, TrafficClass.RETRIED_DOUBT);
+
   private static final Comparator<Flow> NEWEST_FIRST =
       Comparator.comparingLong(flow -> -flow.headRecordedMs);
 
@@ -67,40 +71,71 @@ final class FairQueue {
 
   private static final long RECENT_MAX_AGE_MS = 2_000;
 
-  private final SequencedMap<String, Flow> doubts = new LinkedHashMap<>();
-  private final SequencedMap<String, Flow> polls = new LinkedHashMap<>();
-  private final SequencedMap<String, Flow> sends = new LinkedHashMap<>();
+  private final Predicate<String> hasShare;
+  private final StreamFlows doubts = new StreamFlows();
+  private final StreamFlows polls = new StreamFlows();
+  private final StreamFlows sends = new StreamFlows();
+  private final StreamFlows retriedDoubts = new StreamFlows();
+  private final StreamFlows retriedSends = new StreamFlows();
+  private final List<StreamFlows> allFlows =
+      List.of(doubts, polls, sends, retriedDoubts, retriedSends);
   private final IndexedHeap<Flow> sparseFlows = new IndexedHeap<>(NEWEST_FIRST);
   private final SequencedSet<Waiter> admitted = new LinkedHashSet<>();
   private final SequencedSet<Waiter> probes = new LinkedHashSet<>();
-  private final int[] servedCounts = new int[CLASSES.length];
+  private final int[] servedCounts = new int[ALL_CLASSES.size()];
   private int size;
-  private int sendCount;
+  private int retryCredit;
+
+  /** A stream that fails {@code hasShare} at its turn is blocked until it is unblocked. */
+  FairQueue(Predicate<String> hasShare) {
+    this.hasShare = hasShare;
+  }
 
   int size() {
     return size;
   }
 
+  /** Returns the number of waiters that are not blocked. */
+  int getReadyCount() {
+    return doubts.getReadyCount()
+        + polls.getReadyCount()
+        + sends.getReadyCount()
+        + admitted.size()
+        + getRetryCount();
+  }
+
+  /** Returns the part of {@link #getReadyCount} in the classes of retries. */
+  int getRetryCount() {
+    return retriedDoubts.getReadyCount() + retriedSends.getReadyCount() + probes.size();
+  }
+
+  int getAdmittedCount() {
+    return admitted.size();
+  }
+
+  boolean hasBlockedStream() {
+    return size > getReadyCount();
+  }
+
   int getStreamCount() {
-    return doubts.size() + polls.size() + sends.size() + admitted.size() + probes.size();
+    return doubts.getReadyStreamCount()
+        + polls.getReadyStreamCount()
+        + sends.getReadyStreamCount()
+        + admitted.size();
   }
 
   /** Returns the waiters that should not wait for a whole round over the cluster's streams. */
   int getPriorityCount() {
-    return size - sendCount + sparseFlows.size();
+    return doubts.getReadyCount() + polls.getReadyCount() + admitted.size() + sparseFlows.size();
   }
 
   void add(Waiter waiter, long nowNs) {
     size++;
     if (waiter.innermostScope != null) {
       (waiter.isProbe ? probes : admitted).add(waiter);
-      return;
-    }
-    Flow flow = getFlows(waiter).computeIfAbsent(waiter.request.stream(), stream -> new Flow());
-    flow.waiters.add(waiter);
-    if (waiter.request.purpose() == Purpose.SEND) {
-      sendCount++;
-      classifyFlow(flow, nowNs);
+    } else {
+      StreamFlows flows = getFlows(waiter);
+      classifyFlow(flows, flows.addWaiter(waiter), nowNs);
     }
   }
 
@@ -108,83 +143,131 @@ final class FairQueue {
     size--;
     if (waiter.innermostScope != null) {
       (waiter.isProbe ? probes : admitted).remove(waiter);
-      return;
-    }
-    SequencedMap<String, Flow> flows = getFlows(waiter);
-    Flow flow = Objects.requireNonNull(flows.get(waiter.request.stream()));
-    flow.waiters.remove(waiter);
-    if (flow.waiters.isEmpty()) {
-      flows.remove(waiter.request.stream());
-    }
-    if (waiter.request.purpose() == Purpose.SEND) {
-      sendCount--;
-      classifyFlow(flow, nowNs);
+    } else {
+      StreamFlows flows = getFlows(waiter);
+      classifyFlow(flows, flows.removeWaiter(waiter), nowNs);
     }
   }
 
   /** Removes the next waiter. */
   @Nullable Waiter poll(long nowNs, Mode mode) {
-    if (mode == Mode.DOUBTS_FIRST) {
-      servedCounts[0] = 0; // DOUBT is the first class.
+    Waiter waiter =
+        switch (mode) {
+          case NORMAL -> retryCredit == GRANTS_PER_RETRY ? pollRetry(nowNs) : null;
+          case DOUBTS_FIRST -> pollClasses(DOUBT_CLASSES, /* usesQuanta= */ false, nowNs);
+          case DOUBTS_LAST -> pollClasses(CLASSES_WITHOUT_DOUBTS, /* usesQuanta= */ true, nowNs);
+          case ALTERNATING -> null;
+        };
+    if (waiter != null) {
+      return waiter;
     }
-    boolean skipsDoubts = mode == Mode.DOUBTS_LAST && getStreamCount() > doubts.size();
-    boolean usesQuanta = mode == Mode.NORMAL || mode == Mode.DOUBTS_LAST;
-    while (size > 0) {
-      for (int index = skipsDoubts ? 1 : 0; index < CLASSES.length; index++) {
-        Waiter waiter =
-            servedCounts[index] < (usesQuanta ? CLASSES[index].quantum : 1)
-                ? findFirst(CLASSES[index], nowNs)
-                : null;
-        if (waiter != null) {
-          servedCounts[index]++;
-          remove(waiter, nowNs);
-          rotateFlow(waiter);
-          return waiter;
-        }
-      }
-      Arrays.fill(servedCounts, 0);
+    if (mode == Mode.DOUBTS_FIRST || mode == Mode.ALTERNATING) {
+      return pollClasses(ALL_CLASSES, /* usesQuanta= */ false, nowNs);
     }
-    return null;
+    waiter = pollClasses(HEALTHY_CLASSES, /* usesQuanta= */ true, nowNs);
+    return waiter != null ? waiter : pollRetry(nowNs);
   }
 
   @Nullable Waiter pollAdmitted(long nowNs) {
-    Waiter waiter = findFirst(TrafficClass.ADMITTED, nowNs);
+    return pollClass(TrafficClass.ADMITTED, nowNs);
+  }
+
+  /** Counts a token of this scope that {@code waiter} has taken after its turn. */
+  void recordGrant(Waiter waiter) {
+    if (!waiter.isRetry && retryCredit < GRANTS_PER_RETRY) {
+      retryCredit++;
+    }
+  }
+
+  /** Gives {@code stream} its turns again, if it is within its share. */
+  void unblockStream(String stream, long nowNs) {
+    if (hasBlockedStream() && hasShare.test(stream)) {
+      for (StreamFlows flows : allFlows) {
+        Flow flow = flows.unblockStream(stream);
+        if (flow != null) {
+          classifyFlow(flows, flow, nowNs);
+        }
+      }
+    }
+  }
+
+  void unblockStreams(long nowNs) {
+    for (StreamFlows flows : allFlows) {
+      flows.listBlockedStreams().forEach(stream -> unblockStream(stream, nowNs));
+    }
+  }
+
+  private @Nullable Waiter pollRetry(long nowNs) {
+    Waiter waiter = getRetryCount() == 0 ? null : pollClasses(RETRY_CLASSES, false, nowNs);
     if (waiter != null) {
-      remove(waiter, nowNs);
+      retryCredit = 0;
     }
     return waiter;
   }
 
-  private @Nullable Waiter findFirst(TrafficClass trafficClass, long nowNs) {
-    return switch (trafficClass) {
-      case DOUBT -> findFirst(doubts);
-      case ADMITTED -> admitted.isEmpty() ? null : admitted.getFirst();
-      case PROBE -> probes.isEmpty() ? null : probes.getFirst();
-      case RECENT -> {
-        Waiter newest = findFirst(TrafficClass.SPARSE, nowNs);
-        yield newest != null && isRecent(newest, nowNs) ? newest : null;
+  /** Finishes the current round of {@code classes}, and then tries a new one. */
+  private @Nullable Waiter pollClasses(List<TrafficClass> classes, boolean usesQuanta, long nowNs) {
+    for (int round = 0; round < 2; round++) {
+      for (TrafficClass trafficClass : classes) {
+        Waiter waiter =
+            servedCounts[trafficClass.ordinal()] < (usesQuanta ? trafficClass.quantum : 1)
+                ? pollClass(trafficClass, nowNs)
+                : null;
+        if (waiter != null) {
+          servedCounts[trafficClass.ordinal()]++;
+          return waiter;
+        }
       }
-      case SPARSE -> sparseFlows.isEmpty() ? null : sparseFlows.getFirst().waiters.getFirst();
-      case POLL -> findFirst(polls);
-      case SEND -> findFirst(sends);
+      classes.forEach(trafficClass -> servedCounts[trafficClass.ordinal()] = 0);
+    }
+    return null;
+  }
+
+  private @Nullable Waiter pollClass(TrafficClass trafficClass, long nowNs) {
+    if (trafficClass == TrafficClass.ADMITTED || trafficClass == TrafficClass.PROBE) {
+      SequencedSet<Waiter> waiters = trafficClass == TrafficClass.PROBE ? probes : admitted;
+      Waiter waiter = waiters.isEmpty() ? null : waiters.getFirst();
+      if (waiter != null) {
+        remove(waiter, nowNs);
+      }
+      return waiter;
+    }
+    for (Flow flow; (flow = findFirstFlow(trafficClass, nowNs)) != null; ) {
+      Waiter waiter = flow.waiters.getFirst();
+      StreamFlows flows = getFlows(waiter);
+      if (hasShare.test(flow.stream)) {
+        remove(waiter, nowNs);
+        flows.endTurn(flow);
+        return waiter;
+      }
+      flows.blockFlow(flow);
+      classifyFlow(flows, flow, nowNs);
+    }
+    return null;
+  }
+
+  private @Nullable Flow findFirstFlow(TrafficClass trafficClass, long nowNs) {
+    return switch (trafficClass) {
+      case DOUBT -> doubts.findFirstFlow();
+      case RECENT -> {
+        Flow newest = findFirstFlow(TrafficClass.SPARSE, nowNs);
+        yield newest != null && isRecent(newest.waiters.getFirst(), nowNs) ? newest : null;
+      }
+      case SPARSE -> sparseFlows.isEmpty() ? null : sparseFlows.getFirst();
+      case POLL -> polls.findFirstFlow();
+      case SEND -> sends.findFirstFlow();
+      case RETRIED_DOUBT -> retriedDoubts.findFirstFlow();
+      case RETRIED_SEND -> retriedSends.findFirstFlow();
+      case ADMITTED, PROBE -> null;
     };
   }
 
-  private static @Nullable Waiter findFirst(SequencedMap<String, Flow> flows) {
-    return flows.isEmpty() ? null : flows.firstEntry().getValue().waiters.getFirst();
-  }
-
-  private void rotateFlow(Waiter served) {
-    SequencedMap<String, Flow> flows = getFlows(served);
-    Flow flow = flows.get(served.request.stream());
-    if (flow != null) {
-      flows.putLast(served.request.stream(), flow);
+  private void classifyFlow(StreamFlows flows, Flow flow, long nowNs) {
+    if (!flows.equals(sends)) {
+      return;
     }
-  }
-
-  private void classifyFlow(Flow flow, long nowNs) {
     sparseFlows.remove(flow);
-    if (flow.waiters.isEmpty() || flow.waiters.size() > SPARSE_MAX_COUNT) {
+    if (flow.isBlocked || flow.waiters.isEmpty() || flow.waiters.size() > SPARSE_MAX_COUNT) {
       return;
     }
     Waiter head = flow.waiters.getFirst();
@@ -198,11 +281,11 @@ final class FairQueue {
     return nowNs / Timing.MILLISECOND_NS - waiter.recordedMs <= RECENT_MAX_AGE_MS;
   }
 
-  private SequencedMap<String, Flow> getFlows(Waiter waiter) {
+  private StreamFlows getFlows(Waiter waiter) {
     return switch (waiter.request.purpose()) {
-      case DOUBT -> doubts;
-      case POLL -> polls;
-      case SEND -> sends;
+      case DOUBT -> waiter.isRetry ? retriedDoubts : doubts;
+      case POLL -> waiter.isRetry ? retriedDoubts : polls;
+      case SEND -> waiter.isRetry ? retriedSends : sends;
     };
   }
 }

@@ -7,6 +7,7 @@ import dev.surety.protocol.EvidenceKind;
 import dev.surety.protocol.RefusalScope;
 import dev.surety.protocol.ScopeFault;
 import java.util.EnumSet;
+import java.util.Objects;
 import java.util.Set;
 
 /** Holds a token of each scope from its innermost one up to the provider. */
@@ -99,7 +100,7 @@ final class GrantedPermit implements Permit {
   @Override
   public void cancel() {
     releaseTokens();
-    scheduler.handlePermitEnd(innermostScope, scheduler.getNowNs());
+    scheduler.handlePermitEnd(innermostScope, request.stream(), scheduler.getNowNs());
   }
 
   @Override
@@ -129,7 +130,8 @@ final class GrantedPermit implements Permit {
       recordRefusal(evidence, nowNs);
     }
     // The target may have a scope now that it did not have at the grant.
-    scheduler.handlePermitEnd(innermostScope.root.resolveScope(account, target, nowNs), nowNs);
+    scheduler.handlePermitEnd(
+        innermostScope.root.resolveScope(account, target, nowNs), request.stream(), nowNs);
   }
 
   /** Whether an operator or a Retry-After has stopped the calls since the grant. */
@@ -160,15 +162,16 @@ final class GrantedPermit implements Permit {
   private void releaseTokens() {
     changeState(State.GRANTED, State.ENDED);
     for (Scope scope = innermostScope; scope != null; scope = scope.parent) {
-      scope.releaseToken();
+      scope.releaseToken(request.stream());
     }
   }
 
   private void endCall(boolean failed, boolean refused, long nowNs) {
     changeState(State.STARTED, State.ENDED);
-    innermostScope.defaultLimit.recordCall(commitEndNs - grantNs, nowNs - commitEndNs);
+    innermostScope.defaultLimit.recordCall(
+        commitEndNs - grantNs, startNs - commitEndNs, nowNs - startNs);
     for (Scope scope = innermostScope; scope != null; scope = scope.parent) {
-      scope.recordEnd(nowNs);
+      scope.recordEnd(request.stream(), nowNs);
       scope.health.recordCallEnd(failed);
     }
     if (failed) {
@@ -212,13 +215,22 @@ final class GrantedPermit implements Permit {
   private void recordRefusal(Evidence evidence, long nowNs) {
     Scope scope =
         switch (evidence.getScope()) {
-          case REFUSAL_SCOPE_TARGET -> getOrCreateTargetScope(nowNs);
+          case REFUSAL_SCOPE_TARGET ->
+              evidence.getScopeUnknown() && isAccountThrottled(nowNs)
+                  ? getAccountOrProvider(nowNs)
+                  : getOrCreateTargetScope(nowNs);
           case REFUSAL_SCOPE_PROVIDER -> innermostScope.root;
           default -> getAccountOrProvider(nowNs);
         };
     if (evidence.getKind() == EvidenceKind.EVIDENCE_KIND_THROTTLED) {
       long retryAfterMs = Math.clamp(evidence.getRetryAfterMs(), 0, MAX_RETRY_AFTER_MS);
-      scope.health.recordThrottled(startNs, nowNs + retryAfterMs * Timing.MILLISECOND_NS);
+      long retryNs = nowNs + retryAfterMs * Timing.MILLISECOND_NS;
+      // If the limit turns out to be the account's, a lower rate for this target would waste it.
+      if (evidence.getScopeUnknown() && scope.id.hasTarget() && !scope.health.wasThrottled()) {
+        scope.health.pauseAtSameRate(retryNs);
+      } else {
+        scope.health.recordThrottled(startNs, retryNs);
+      }
     } else {
       scope.health.setFault(ScopeFault.SCOPE_FAULT_MISCONFIGURED, nowNs);
       if (evidence.getKind() == EvidenceKind.EVIDENCE_KIND_UNKNOWN && !scope.root.hasKeys()) {
@@ -228,10 +240,19 @@ final class GrantedPermit implements Permit {
     scope.dropTokens();
   }
 
+  /** Counts a throttled reply that names no scope. Retries say nothing more about the account. */
+  private boolean isAccountThrottled(long nowNs) {
+    ScopeUsers users = Objects.requireNonNull(getAccountOrProvider(nowNs).users);
+    if (request.attemptCount() == 0) {
+      users.recordThrottled(request.stream(), target, nowNs);
+    }
+    return users.isWidelyThrottled(nowNs);
+  }
+
   private Scope getOrCreateTargetScope(long nowNs) {
     Scope scope =
         innermostScope.root.getOrCreateChild(account, nowNs).getOrCreateChild(target, nowNs);
-    scope.recordUse(nowNs);
+    scope.recordUse(request.stream(), nowNs);
     return scope;
   }
 

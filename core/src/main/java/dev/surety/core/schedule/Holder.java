@@ -29,6 +29,9 @@ final class Holder {
   /** The number of the last priority token that the node received. */
   long lastPriorityTurn;
 
+  /** The number of the last token that the node received for retries. */
+  long lastRetryTurn;
+
   /** The virtual time of the last token that the node received by its weight. */
   double virtualTime;
 
@@ -62,6 +65,15 @@ final class Holder {
 
   int getSpareCount() {
     return reservedCount - report.getUnstartedCount();
+  }
+
+  boolean hasWork() {
+    return demandCount + report.getUnstartedCount() + inFlightCount > 0;
+  }
+
+  /** The tokens that were assigned since the last report serve the other demand first. */
+  boolean needsOnlyRetries() {
+    return demandCount <= report.getRetryDemandCount();
   }
 
   boolean isIdle() {

@@ -6,15 +6,42 @@ import org.jspecify.annotations.Nullable;
 /**
  * Divides one budget's tokens among nodes. Every second token goes round robin to the nodes with
  * priority work. The others are divided by weighted fair queuing, with waiting streams as weights.
+ * Nodes that have only retries share one token in 35, and those that no other node needs.
  */
 final class HolderSelector {
+  /** See {@link FairQueue} for the rest of the tenth that retries may take. */
+  private static final int TOKENS_PER_RETRY = 34;
+
   private long turn;
+  private long retryTurn;
+  private int retryCredit;
   private double virtualTime;
 
   /** Returns the next node with demand and fewer than {@code maxReservedCount} tokens, or null. */
   @Nullable Holder selectHolder(Collection<Holder> holders, int maxReservedCount, long nowNs) {
+    Holder retrying = selectRetryingHolder(holders, maxReservedCount);
+    if (retrying != null && retryCredit == TOKENS_PER_RETRY) {
+      return retrying;
+    }
     Holder holder = selectEligibleHolder(holders, maxReservedCount, nowNs);
-    return holder != null ? holder : selectEligibleHolder(holders, maxReservedCount, Timing.NEVER);
+    if (holder == null) {
+      holder = selectEligibleHolder(holders, maxReservedCount, Timing.NEVER);
+    }
+    return holder != null ? holder : retrying;
+  }
+
+  private static @Nullable Holder selectRetryingHolder(
+      Collection<Holder> holders, int maxReservedCount) {
+    Holder next = null;
+    for (Holder holder : holders) {
+      if (holder.demandCount > 0
+          && holder.needsOnlyRetries()
+          && holder.reservedCount < maxReservedCount
+          && (next == null || holder.lastRetryTurn < next.lastRetryTurn)) {
+        next = holder;
+      }
+    }
+    return next;
   }
 
   /** Passes over the nodes that yield beyond {@code maxYieldEndNs}. */
@@ -23,7 +50,7 @@ final class HolderSelector {
     Holder byPriority = null;
     Holder byWeight = null;
     for (Holder holder : holders) {
-      if (holder.demandCount == 0
+      if (holder.needsOnlyRetries()
           || holder.reservedCount >= maxReservedCount
           || holder.yieldEndNs > maxYieldEndNs) {
         continue;
@@ -40,6 +67,13 @@ final class HolderSelector {
   }
 
   void chargeToken(Holder holder) {
+    if (holder.needsOnlyRetries()) {
+      holder.lastRetryTurn = ++retryTurn;
+      holder.demandCount--;
+      retryCredit = 0;
+      return;
+    }
+    retryCredit = Math.min(retryCredit + 1, TOKENS_PER_RETRY);
     if (isPriorityTurn(holder)) {
       holder.lastPriorityTurn = turn + 1;
       holder.priorityCount--;

@@ -20,10 +20,16 @@ import org.jspecify.annotations.Nullable;
  * <p>A waiter starts in its provider's queue. If, at its turn, its account or target has no token,
  * it moves to that scope's queue, and returns with the token. So inner tokens are requested only
  * shortly before their use, and a blocked scope does not block the others.
+ *
+ * <p>A stream that holds its share of a scope's permits has no turn there. It holds a permit, whose
+ * call ends, and a stream without one always has a turn. So no waiter can circle without a call.
  */
 final class PermitScheduler {
   /** Waiters that one dispatch moves before the node's other callers get a turn. */
   private static final int MAX_DISPATCH_COUNT = 2048;
+
+  /** A doubt's first resolution is urgent. After this many attempts, the next is a retry. */
+  private static final int MIN_RETRY_ATTEMPT_COUNT = 2;
 
   final RefusalTracker refusals = new RefusalTracker(this::getNowNs);
   final CallTracker calls = new CallTracker();
@@ -89,14 +95,14 @@ final class PermitScheduler {
   @Nullable Permit tryAcquire(PermitRequest request) {
     long nowNs = getNowNs();
     Scope provider = getOrCreateProvider(request.provider(), nowNs);
-    if (!canBypassQueue(provider, nowNs)) {
+    if (!canBypassQueue(provider, request.stream(), nowNs)) {
       return null;
     }
     Scope innermost = provider.resolveScope(request.account(), request.target(), nowNs);
-    if (findBlockingScope(innermost, provider, nowNs) != null) {
+    if (findBlockingScope(innermost, provider, request.stream(), nowNs) != null) {
       return null;
     }
-    takeTokens(innermost, null, nowNs);
+    takeTokens(innermost, null, request.stream(), nowNs);
     return new GrantedPermit(this, innermost, request, nowNs);
   }
 
@@ -106,16 +112,32 @@ final class PermitScheduler {
     var waiter = new Waiter(this, request, onGrant, nowNs, clock.getWallMs());
     Scope provider = getOrCreateProvider(request.provider(), nowNs);
     provider.totalWaiterCount++;
-    addWaiter(provider, waiter, nowNs);
-    dispatchWaiters(provider, nowNs);
+    Scope innermost = provider.findScope(request.account(), request.target());
+    waiter.isRetry = isRetry(request, innermost);
+    // A turn at the provider would count as demand of healthy work, and only lead to this queue.
+    Scope first = provider;
+    for (Scope scope = innermost; scope.parent != null; scope = scope.parent) {
+      first = scope.health.hasFault() ? scope : first;
+    }
+    addWaiter(first, waiter, nowNs);
+    dispatchWaiters(first, nowNs);
     return waiter;
+  }
+
+  private static boolean isRetry(PermitRequest request, Scope innermost) {
+    boolean isTargetFailing = innermost.id.hasTarget() && innermost.health.hasRepeatedFailures();
+    return switch (request.purpose()) {
+      case SEND -> request.attemptCount() >= MIN_RETRY_ATTEMPT_COUNT;
+      case DOUBT -> request.attemptCount() >= MIN_RETRY_ATTEMPT_COUNT || isTargetFailing;
+      case POLL -> isTargetFailing;
+    };
   }
 
   void cancelWaiter(Waiter waiter) {
     Scope scope = waiter.queueScope;
     if (scope != null) {
       Objects.requireNonNull(scope.queue).remove(waiter, getNowNs());
-      releaseInnerTokens(waiter, scope);
+      releaseInnerTokens(waiter);
       waiter.queueScope = null;
       scope.root.totalWaiterCount--;
       reports.recordChange(scope);
@@ -128,7 +150,7 @@ final class PermitScheduler {
       return WaitReason.WAIT_REASON_READY;
     }
     long nowNs = getNowNs();
-    WaitReason reason = queueScope.getLimitReason();
+    WaitReason reason = queueScope.getLimitReason(waiter.request.stream(), nowNs);
     Scope scope =
         queueScope.root.resolveScope(waiter.request.account(), waiter.request.target(), nowNs);
     for (; scope != null && reason != WaitReason.WAIT_REASON_PAUSED; scope = scope.parent) {
@@ -144,10 +166,13 @@ final class PermitScheduler {
     }
   }
 
-  void handlePermitEnd(Scope innermost, long nowNs) {
+  void handlePermitEnd(Scope innermost, String stream, long nowNs) {
     for (Scope scope = innermost; scope != null; scope = scope.parent) {
       if (scope.getLimit().hasConcurrency()) {
         reports.addScope(scope, true); // Any node may be waiting for the slot.
+      }
+      if (scope.queue != null) {
+        scope.queue.unblockStream(stream, nowNs);
       }
       reports.recordChange(scope);
       dispatchWaiters(scope, nowNs);
@@ -182,8 +207,9 @@ final class PermitScheduler {
    * Serves the queue of {@code scope}, and then the outer queues that its waiters have moved to.
    */
   void dispatchWaiters(Scope scope, long nowNs) {
+    scope.unblockStreamsIfDue(nowNs);
     int movedCount = 0;
-    while (scope.getWaiterCount() > 0
+    while (scope.getReadyCount() > 0
         && movedCount < MAX_DISPATCH_COUNT
         && moveWaiter(scope, nowNs)) {
       movedCount++;
@@ -196,8 +222,8 @@ final class PermitScheduler {
     if (movedCount > 0 || (scope.requestedCount == 0 && scope.getDemandCount() > 0)) {
       reports.recordChange(scope);
     }
-    if (movedCount > 0 && scope.parent != null) {
-      dispatchWaiters(scope.parent, nowNs);
+    for (Scope outer = scope.parent; movedCount > 0 && outer != null; outer = outer.parent) {
+      dispatchWaiters(outer, nowNs);
     }
   }
 
@@ -215,31 +241,35 @@ final class PermitScheduler {
     if (waiter == null) {
       return false;
     }
-    if (holdsVoidToken(waiter, scope, nowNs)) {
-      releaseInnerTokens(waiter, scope);
+    if (holdsVoidToken(waiter, nowNs)) {
+      releaseInnerTokens(waiter);
     }
-    if (waiter.innermostScope != null) {
-      scope.takeToken(nowNs);
-      admitWaiter(waiter, waiter.innermostScope, scope, nowNs);
+    Scope innermost = waiter.innermostScope;
+    if (!scope.hasShare(waiter.request.stream(), nowNs)) {
+      releaseInnerTokens(waiter); // Other streams may need them while this one is blocked.
+      addWaiter(scope, waiter, nowNs);
+    } else if (innermost != null) {
+      acquireTokens(waiter, innermost, Objects.requireNonNull(waiter.nextScope), scope, nowNs);
     } else if (scope.parent != null && scope.isUnrestricted(nowNs)) {
       addWaiter(scope.parent, waiter, nowNs); // Without priority: a whole backlog may follow.
     } else {
-      acquireInnerTokens(waiter, scope, nowNs);
+      innermost = scope.root.resolveScope(waiter.request.account(), waiter.request.target(), nowNs);
+      acquireTokens(waiter, innermost, innermost, scope, nowNs);
     }
     return true;
   }
 
-  private void acquireInnerTokens(Waiter waiter, Scope scope, long nowNs) {
-    Scope innermost =
-        scope.root.resolveScope(waiter.request.account(), waiter.request.target(), nowNs);
-    Scope blocking = findBlockingScope(innermost, scope, nowNs);
+  /** Takes the tokens from {@code next} to {@code scope}, or queues for the outermost missing. */
+  private void acquireTokens(Waiter waiter, Scope innermost, Scope next, Scope scope, long nowNs) {
+    Scope blocking = findBlockingScope(next, scope, waiter.request.stream(), nowNs);
     if (blocking == null) {
-      takeTokens(innermost, scope.parent, nowNs);
+      takeTokens(next, scope.parent, waiter.request.stream(), nowNs);
+      Objects.requireNonNull(scope.queue).recordGrant(waiter);
       admitWaiter(waiter, innermost, scope, nowNs);
       return;
     }
     addWaiter(blocking, waiter, nowNs);
-    if (blocking.getWaiterCount() == 1) {
+    if (blocking.getReadyCount() == 1) {
       timers.setWakeNs(blocking, blocking.getNextChangeNs(nowNs));
       if (blocking.getDemandCount() > 0) {
         setAwaited(blocking, true);
@@ -250,74 +280,80 @@ final class PermitScheduler {
 
   /** {@code waiter} holds the tokens from {@code innermost} to {@code scope}. */
   private void admitWaiter(Waiter waiter, Scope innermost, Scope scope, long nowNs) {
-    if (scope.parent != null) {
-      waiter.innermostScope = innermost;
-      waiter.tokenGeneration = innermost.sumTokenGenerations(scope.parent);
-      // A target's probe must not hold a healthy account's slot while it waits for other probes.
-      waiter.isProbe =
-          scope.health.hasFault()
-              || (innermost.health.hasFault() && !scope.getLimit().hasConcurrency());
-      addWaiter(scope.parent, waiter, nowNs);
+    Scope next = scope.parent;
+    if (next == null) {
+      waiter.queueScope = null;
+      scope.totalWaiterCount--;
+      waiter.onGrant.accept(new GrantedPermit(this, innermost, waiter.request, nowNs));
       return;
     }
-    waiter.queueScope = null;
-    scope.totalWaiterCount--;
-    waiter.onGrant.accept(new GrantedPermit(this, innermost, waiter.request, nowNs));
+    waiter.innermostScope = innermost;
+    waiter.nextScope = next;
+    waiter.tokenGeneration = innermost.sumTokenGenerations(next);
+    // A probe can wait long for the provider, so it holds no token of a healthy account then.
+    waiter.isProbe =
+        scope.health.hasFault() || (innermost.health.hasFault() && !scope.needsTokens());
+    waiter.isRetry |= waiter.isProbe;
+    boolean defersNext = waiter.isProbe && next.needsTokens() && !next.health.hasFault();
+    addWaiter(defersNext ? scope.root : next, waiter, nowNs);
   }
 
   /** Returns the outermost scope inside {@code outer} that a new arrival cannot pass, or null. */
-  private @Nullable Scope findBlockingScope(Scope innermost, Scope outer, long nowNs) {
+  private @Nullable Scope findBlockingScope(
+      Scope innermost, Scope outer, String stream, long nowNs) {
     Scope blocking = null;
     for (Scope scope = innermost; scope != null && !scope.equals(outer); scope = scope.parent) {
-      if (!scope.isUnrestricted(nowNs) && !canBypassQueue(scope, nowNs)) {
+      if (!scope.isUnrestricted(nowNs) && !canBypassQueue(scope, stream, nowNs)) {
         blocking = scope;
       }
     }
     return blocking;
   }
 
-  private boolean canBypassQueue(Scope scope, long nowNs) {
+  private boolean canBypassQueue(Scope scope, String stream, long nowNs) {
     return scope.getAvailableCount(nowNs, hasLease(nowNs)) > scope.awaitedCount
-        && scope.getWaiterCount() == 0;
+        && scope.getReadyCount() == 0
+        && scope.hasShare(stream, nowNs);
   }
 
-  private void takeTokens(Scope innermost, @Nullable Scope end, long nowNs) {
+  private void takeTokens(Scope innermost, @Nullable Scope end, String stream, long nowNs) {
     for (Scope scope = innermost; scope != null && !scope.equals(end); scope = scope.parent) {
-      scope.takeToken(nowNs);
+      scope.takeToken(stream, nowNs);
       reports.recordChange(scope);
     }
   }
 
   /** A waiter may hold inner tokens for long, through a pause or the end of a session. */
-  private boolean holdsVoidToken(Waiter waiter, Scope outer, long nowNs) {
+  private boolean holdsVoidToken(Waiter waiter, long nowNs) {
     for (Scope scope = waiter.innermostScope;
-        scope != null && !scope.equals(outer);
+        scope != null && !scope.equals(waiter.nextScope);
         scope = scope.parent) {
       if (scope.isSuspended(nowNs) || (scope.needsTokens() && !hasLease(nowNs))) {
         return true;
       }
     }
     return waiter.innermostScope != null
-        && waiter.innermostScope.sumTokenGenerations(outer) != waiter.tokenGeneration;
+        && waiter.innermostScope.sumTokenGenerations(waiter.nextScope) != waiter.tokenGeneration;
   }
 
-  private void releaseInnerTokens(Waiter waiter, Scope outer) {
+  private void releaseInnerTokens(Waiter waiter) {
     for (Scope scope = waiter.innermostScope;
-        scope != null && !scope.equals(outer);
+        scope != null && !scope.equals(waiter.nextScope);
         scope = scope.parent) {
-      scope.releaseToken();
+      scope.releaseToken(waiter.request.stream());
       reports.recordChange(scope);
     }
     waiter.innermostScope = null;
+    waiter.nextScope = null;
     waiter.tokenGeneration = 0;
   }
 
   private void addWaiter(Scope scope, Waiter waiter, long nowNs) {
     if (scope.queue == null) {
-      scope.queue = new FairQueue();
+      scope.queue = new FairQueue(stream -> scope.hasShareForTurn(stream, getNowNs()));
     }
     scope.queue.add(waiter, nowNs);
-    scope.recordUse(nowNs);
+    scope.recordUse(waiter.request.stream(), nowNs);
     reports.recordChange(scope);
     waiter.queueScope = scope;
   }

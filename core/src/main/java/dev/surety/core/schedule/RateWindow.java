@@ -26,6 +26,7 @@ final class RateWindow {
   private long evictedStartNs = Timing.DISTANT_PAST;
 
   private int capacity = Integer.MAX_VALUE;
+  private int pacedCapacity = Integer.MAX_VALUE;
   private long intervalNs;
   private long windowNs;
 
@@ -46,19 +47,24 @@ final class RateWindow {
     return (long) Math.ceil(Math.max(1, (int) ratePerSecond) * (Timing.SECOND_NS / ratePerSecond));
   }
 
-  void setRate(double ratePerSecond, long nowNs) {
-    capacity = Math.max(1, (int) ratePerSecond);
-    intervalNs = (long) Math.ceil(Timing.SECOND_NS / ratePerSecond);
-    windowNs = computeWindowNs(ratePerSecond);
+  /**
+   * @param pacePerSecond at most {@code limitPerSecond}. It does not shrink the window, which would
+   *     stop all calls until the faster ones had left it
+   */
+  void setRate(double limitPerSecond, double pacePerSecond, long nowNs) {
+    capacity = Math.max(1, (int) limitPerSecond);
+    pacedCapacity = Math.max(1, (int) pacePerSecond);
+    intervalNs = (long) Math.ceil(Timing.SECOND_NS / pacePerSecond);
+    windowNs = computeWindowNs(limitPerSecond);
     isInheriting = inheritedCount > 0 && nowNs < getFullCapacityNs();
     while (!startsNs.isEmpty() && startsNs.element() + windowNs <= nowNs) {
       startsNs.remove();
     }
   }
 
-  /** Returns the calls per window, or Integer.MAX_VALUE without a rate limit. */
+  /** Returns the calls per window at the current pace, or Integer.MAX_VALUE without a rate. */
   int getCapacity() {
-    return capacity;
+    return pacedCapacity;
   }
 
   long getWindowNs() {
@@ -101,13 +107,13 @@ final class RateWindow {
     if (isFull(reservedCount)) {
       evictOldestStart();
     }
-    lastPacedNs = Math.max(getNextPacedNs(), dueNs - capacity / BURST_DIVISOR * intervalNs);
+    lastPacedNs = Math.max(getNextPacedNs(), dueNs - pacedCapacity / BURST_DIVISOR * intervalNs);
     issuedToken = true;
   }
 
   void refundTokens(int tokenCount) {
     if (issuedToken) {
-      lastPacedNs -= Math.min(tokenCount, capacity / BURST_DIVISOR + 1) * intervalNs;
+      lastPacedNs -= Math.min(tokenCount, pacedCapacity / BURST_DIVISOR + 1) * intervalNs;
     }
   }
 

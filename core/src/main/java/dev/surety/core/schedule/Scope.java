@@ -20,6 +20,9 @@ final class Scope extends TimerQueue.Element {
   private static final long PREFETCH_RETENTION_NS = 10 * Timing.SECOND_NS;
   private static final long HEALTH_RETENTION_NS = 60 * Timing.SECOND_NS;
 
+  /** How soon a blocked stream notices that the permits of others have ended. */
+  private static final long UNBLOCK_INTERVAL_NS = 25 * Timing.MILLISECOND_NS;
+
   final PermitScope id;
   final @Nullable Scope parent;
   final Scope root;
@@ -27,6 +30,10 @@ final class Scope extends TimerQueue.Element {
   final ScopeHealth health;
   final StallDetector stallDetector = new StallDetector();
   final ScopeSlots slots = new ScopeSlots();
+
+  /** Null for a target, to which a stream has only one lane. */
+  final @Nullable ScopeUsers users;
+
   @Nullable FairQueue queue;
 
   /** Whether a waiter has moved here and the issuer's first answer is outstanding. */
@@ -65,6 +72,7 @@ final class Scope extends TimerQueue.Element {
   private boolean keepSpare;
   private boolean prefetching;
   private long lastUseNs;
+  private long nextUnblockNs;
 
   Scope(PermitScope id, @Nullable Scope parent, long nowNs) {
     this.id = id;
@@ -72,6 +80,7 @@ final class Scope extends TimerQueue.Element {
     root = parent == null ? this : parent.root;
     defaultLimit = parent == null ? new DefaultPermitLimit() : parent.defaultLimit;
     health = new ScopeHealth(nowNs);
+    users = id.hasTarget() ? null : new ScopeUsers();
     limit = ScopeLimit.of(parent == null ? null : parent.root.definition, id);
     lastUseNs = nowNs;
   }
@@ -96,6 +105,12 @@ final class Scope extends TimerQueue.Element {
     return targetsLimited
         ? accountScope.getOrCreateChild(target, nowNs)
         : accountScope.children.getOrDefault(target, accountScope);
+  }
+
+  /** For a provider: like {@link #resolveScope}, but among the scopes that exist. */
+  Scope findScope(String account, String target) {
+    Scope accountScope = children.get(account);
+    return accountScope == null ? this : accountScope.children.getOrDefault(target, accountScope);
   }
 
   /** Visits this scope and those inside it, innermost first. */
@@ -165,6 +180,36 @@ final class Scope extends TimerQueue.Element {
     return queue == null ? 0 : queue.size();
   }
 
+  /** Returns the number of waiters whose streams are not blocked by their shares. */
+  int getReadyCount() {
+    return queue == null ? 0 : queue.getReadyCount();
+  }
+
+  /** Returns whether one more permit leaves {@code stream} within its share of this scope. */
+  boolean hasShare(String stream, long nowNs) {
+    return hasShare(stream, 0, nowNs);
+  }
+
+  /**
+   * Like {@link #hasShare}, for this scope and the outer one. It leaves room for the waiters that
+   * are on their way from inner scopes, so that few of them have to return their tokens.
+   */
+  boolean hasShareForTurn(String stream, long nowNs) {
+    if (users == null) {
+      return true;
+    }
+    int pendingCount = awaitedCount + (queue == null ? 0 : queue.getAdmittedCount());
+    return hasShare(stream, pendingCount, nowNs)
+        && (parent == null || parent.hasShareForTurn(stream, nowNs));
+  }
+
+  void unblockStreamsIfDue(long nowNs) {
+    if (queue != null && queue.hasBlockedStream() && nowNs >= nextUnblockNs) {
+      nextUnblockNs = nowNs + UNBLOCK_INTERVAL_NS;
+      queue.unblockStreams(nowNs);
+    }
+  }
+
   int getDueTokenCount() {
     return dueTokenCount;
   }
@@ -183,39 +228,45 @@ final class Scope extends TimerQueue.Element {
 
   /** Returns how many calls this scope allows now. */
   int getAvailableCount(long nowNs, boolean leaseValid) {
-    while (!futureTokensNs.isEmpty() && futureTokensNs.getFirst() <= nowNs) {
-      futureTokensNs.removeFirst();
-      dueTokenCount++;
-    }
+    collectDueTokens(nowNs);
     if (isSuspended(nowNs)) {
       return 0;
     }
     return needsTokens() ? Math.min(getHeadroom(), leaseValid ? dueTokenCount : 0) : getHeadroom();
   }
 
-  /** Returns when time alone can next raise the available count. */
+  /** Returns when time alone can next let a waiter move. */
   long getNextChangeNs(long nowNs) {
+    collectDueTokens(nowNs);
     if (nowNs < health.getRetryNs()) {
       return health.getRetryNs();
     }
-    return futureTokensNs.isEmpty() ? Timing.NEVER : futureTokensNs.getFirst();
+    return Math.min(
+        futureTokensNs.isEmpty() ? Timing.NEVER : futureTokensNs.getFirst(),
+        queue != null && queue.hasBlockedStream() ? nextUnblockNs : Timing.NEVER);
   }
 
   int getDemandCount() {
     return Math.max(0, getNeededCount() - getTokenCount());
   }
 
-  void takeToken(long nowNs) {
+  void takeToken(String stream, long nowNs) {
     if (needsTokens()) {
       dueTokenCount--;
     }
     unstartedCount++;
-    lastUseNs = nowNs;
+    recordUse(stream, nowNs);
+    if (users != null && (parent == null || limit.hasConcurrency())) {
+      users.addPermit(stream);
+    }
   }
 
   /** The issuer reuses the token after the next report. */
-  void releaseToken() {
+  void releaseToken(String stream) {
     unstartedCount--;
+    if (users != null) {
+      users.removePermit(stream);
+    }
   }
 
   void recordStart(long nowNs) {
@@ -227,13 +278,19 @@ final class Scope extends TimerQueue.Element {
     }
   }
 
-  void recordEnd(long nowNs) {
+  void recordEnd(String stream, long nowNs) {
     inFlightCount--;
-    lastUseNs = nowNs;
+    recordUse(stream, nowNs);
+    if (users != null) {
+      users.removePermit(stream);
+    }
   }
 
-  void recordUse(long nowNs) {
+  void recordUse(String stream, long nowNs) {
     lastUseNs = nowNs;
+    if (users != null) {
+      users.recordUse(stream, nowNs);
+    }
   }
 
   /** Sums from this scope up to, but without, {@code end}. The sum grows when a token is voided. */
@@ -274,7 +331,15 @@ final class Scope extends TimerQueue.Element {
       report.setUnstartedCount(unstartedCount).setInFlightCount(inFlightCount);
     }
     if (queue != null) {
-      report.setPriorityCount(queue.getPriorityCount()).setStreamCount(queue.getStreamCount());
+      // While the scope itself has a fault, its retries are its preferred probes.
+      int retryCount = queue.getRetryCount();
+      int probeCount = health.hasFault() ? retryCount : 0;
+      int healthyDemandCount =
+          getReadyCount() - retryCount + probeCount + awaitedCount - getTokenCount();
+      report
+          .setPriorityCount(queue.getPriorityCount() + probeCount)
+          .setStreamCount(queue.getStreamCount() + probeCount)
+          .setRetryDemandCount(Math.max(0, getDemandCount() - Math.max(0, healthyDemandCount)));
     }
     for (long startNs : unreportedStartsNs) {
       report.addStartAgesUs((nowNs - startNs) / Timing.MICROSECOND_NS);
@@ -300,6 +365,9 @@ final class Scope extends TimerQueue.Element {
       }
     }
     health.applyGrant(grant, nowNs);
+    if (users != null) {
+      users.applyGrant(grant);
+    }
     keepSpare = grant.getKeepSpare();
     if (grant.hasTotals()) {
       totals = grant.getTotals();
@@ -345,8 +413,11 @@ final class Scope extends TimerQueue.Element {
   }
 
   /** Judges by this node's calls alone. */
-  WaitReason getLimitReason() {
-    return limit.hasRate() && getHeadroom() > 0 && getPermitCount() < limit.concurrency()
+  WaitReason getLimitReason(String stream, long nowNs) {
+    return limit.hasRate()
+            && getHeadroom() > 0
+            && getPermitCount() < limit.concurrency()
+            && hasShareForTurn(stream, nowNs)
         ? WaitReason.WAIT_REASON_RATE_LIMIT
         : WaitReason.WAIT_REASON_CONCURRENCY_LIMIT;
   }
@@ -359,19 +430,36 @@ final class Scope extends TimerQueue.Element {
     return owner.stallDetector.isTargetStalled(id.getTarget(), nowNs);
   }
 
+  private void collectDueTokens(long nowNs) {
+    while (!futureTokensNs.isEmpty() && futureTokensNs.getFirst() <= nowNs) {
+      futureTokensNs.removeFirst();
+      dueTokenCount++;
+    }
+  }
+
   private int getTokenCount() {
     return dueTokenCount + futureTokensNs.size();
   }
 
   private int getNeededCount() {
     return needsTokens() && !limit.paused()
-        ? Math.min(getWaiterCount() + awaitedCount, getHeadroom())
+        ? Math.min(getReadyCount() + awaitedCount, getHeadroom())
         : 0;
   }
 
+  private boolean hasShare(String stream, int pendingCount, long nowNs) {
+    if (users == null) {
+      return true;
+    }
+    return limit.hasConcurrency()
+        ? users.admitsToConfiguredLimit(
+            stream, limit.concurrency() - getPermitCount() - pendingCount, nowNs)
+        : parent != null || users.admitsToDefaultLimit(stream, getHeadroom() - pendingCount);
+  }
+
   private int getHeadroom() {
-    return parent == null && !limit.hasConcurrency()
-        ? Math.max(0, defaultLimit.getPermitCount() - getPermitCount())
+    return parent == null && users != null && !limit.hasConcurrency()
+        ? Math.max(0, defaultLimit.getPermitCount() + users.getReserveCount() - getPermitCount())
         : Integer.MAX_VALUE;
   }
 }

@@ -27,6 +27,13 @@ final class ScopeHealth {
   private long faultStartNs;
   private boolean faultUnreported;
   private boolean throttled;
+
+  /** The last reply was throttled, and has only paused the scope. */
+  private boolean pausedAtSameRate;
+
+  private boolean pauseUnreported;
+  private long sameRateEndNs = Timing.DISTANT_PAST;
+  private int unreportedThrottledCount;
   private long unreportedThrottledStartNs = Timing.DISTANT_PAST;
   private long retryNs = Timing.DISTANT_PAST;
   private long lastFirstSendNs = Timing.DISTANT_PAST;
@@ -66,11 +73,19 @@ final class ScopeHealth {
   }
 
   boolean isHealthy() {
-    return !hasFault() && !throttled && failureCount == 0;
+    return !hasFault() && !wasThrottled() && failureCount == 0;
+  }
+
+  boolean wasThrottled() {
+    return throttled || pausedAtSameRate;
+  }
+
+  boolean hasRepeatedFailures() {
+    return failureCount > 1;
   }
 
   boolean hasUnreportedEvent() {
-    return faultUnreported || unreportedThrottledStartNs != Timing.DISTANT_PAST;
+    return faultUnreported || pauseUnreported || unreportedThrottledStartNs != Timing.DISTANT_PAST;
   }
 
   /**
@@ -116,6 +131,7 @@ final class ScopeHealth {
     failureCount = 0;
     consecutiveFailureCount = 0;
     failedStreams.clear();
+    pausedAtSameRate &= !authorized;
     if (startNs >= faultStartNs && (authorized || fault == ScopeFault.SCOPE_FAULT_CIRCUIT_OPEN)) {
       setFault(ScopeFault.SCOPE_FAULT_NONE, nowNs);
     }
@@ -143,7 +159,15 @@ final class ScopeHealth {
 
   void recordThrottled(long startNs, long retryAtNs) {
     throttled = true;
+    unreportedThrottledCount++;
     unreportedThrottledStartNs = Math.max(unreportedThrottledStartNs, startNs);
+    retryNs = Math.max(retryNs, retryAtNs);
+  }
+
+  void pauseAtSameRate(long retryAtNs) {
+    pausedAtSameRate = true;
+    pauseUnreported = true;
+    sameRateEndNs = Math.max(sameRateEndNs, retryAtNs);
     retryNs = Math.max(retryNs, retryAtNs);
   }
 
@@ -177,10 +201,14 @@ final class ScopeHealth {
       report.setFault(fault);
     }
     if (unreportedThrottledStartNs != Timing.DISTANT_PAST) {
+      report.setThrottledCount(unreportedThrottledCount);
       report.setThrottledStartAgeUs((nowNs - unreportedThrottledStartNs) / Timing.MICROSECOND_NS);
     }
     report.setRetryAfterUs(Math.max(0, retryNs - nowNs) / Timing.MICROSECOND_NS);
+    report.setKeepsRate(nowNs < sameRateEndNs && !throttled);
     faultUnreported = false;
+    pauseUnreported = false;
+    unreportedThrottledCount = 0;
     unreportedThrottledStartNs = Timing.DISTANT_PAST;
   }
 

@@ -24,14 +24,20 @@ final class Waiter extends IndexedHeap.Element implements PermitSource.Ticket {
   /** The scope in whose queue this waits, or null after the grant or the cancellation. */
   @Nullable Scope queueScope;
 
-  /** If set, this holds a token of each scope from here up to, but without, {@code queueScope}. */
+  /** If set, this holds a token of each scope from here up to, but without, {@code nextScope}. */
   @Nullable Scope innermostScope;
+
+  /** The same as {@code queueScope}, unless this probe has its provider's turn first. */
+  @Nullable Scope nextScope;
 
   /** The sum of the token generations of those scopes when it took their tokens. */
   int tokenGeneration;
 
   /** Whether it waits in the class of probes, because one of those scopes had a fault then. */
   boolean isProbe;
+
+  /** Whether its obligation or an inner scope keeps failing. It changes only between queues. */
+  boolean isRetry;
 
   private final PermitScheduler scheduler;
 

@@ -17,7 +17,7 @@ class FairQueueTest {
 
   private final PermitScheduler scheduler =
       new PermitScheduler(new VirtualTime(), new ReportQueue());
-  private final FairQueue queue = new FairQueue();
+  private final FairQueue queue = new FairQueue(stream -> true);
 
   @Test
   void doubtsGoFirstButLeaveAShareToSends() {

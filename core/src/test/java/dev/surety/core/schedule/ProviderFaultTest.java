@@ -23,7 +23,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ProviderFaultTest extends SchedulingFixture {
   private static final Reply APPLIED = new Reply(EVIDENCE_KIND_APPLIED, 0.05);
@@ -360,9 +359,6 @@ class ProviderFaultTest extends SchedulingFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A probe that holds a slot of its account precedes all sends",
-      withExceptions = AssertionError.class)
   void probesOfManyTargetsLeaveMostOfTheLimitWithAnAccountConcurrency() {
     var provider = createProvider(50).setAccountLimit(createConcurrencyLimit(10));
 

@@ -108,14 +108,23 @@ class SchedulingPropertyTest {
             .setKind(FAILURES.get(random.nextInt(FAILURES.size())))
             .setScope(RefusalScope.forNumber(random.nextInt(3)))
             .setRetryAfterMs(random.nextInt(3) * 1000L);
+    evidence.setScopeUnknown(
+        evidence.getKind() == EvidenceKind.EVIDENCE_KIND_THROTTLED
+            && evidence.getScope() == RefusalScope.REFUSAL_SCOPE_TARGET
+            && random.nextBoolean());
     return new Reply(evidence.build(), random.nextDouble(0.001, 0.5));
   }
 
   private static List<Lane> addLanes(SchedulingFixture fixture) {
     Random random = fixture.random;
     List<Lane> lanes = new ArrayList<>();
+    // One stream with many lanes on one node reaches its share of a concurrency limit.
+    int heavyNodeIndex = random.nextInt(3) == 0 ? random.nextInt(CLUSTER_SIZE) : -1;
     for (int count = random.nextInt(80); count > 0; count--) {
-      Lane lane = fixture.lanes.addLane(random.nextInt(CLUSTER_SIZE), "s" + random.nextInt(30));
+      Lane lane =
+          heavyNodeIndex >= 0
+              ? fixture.lanes.addLane(heavyNodeIndex, "heavy-" + heavyNodeIndex)
+              : fixture.lanes.addLane(random.nextInt(CLUSTER_SIZE), "s" + random.nextInt(30));
       lane.account = random.nextInt(4) == 0 ? "" : "a" + random.nextInt(3);
       lane.target = "t" + random.nextInt(10);
       lane.remainingCount = random.nextInt(1, 4);

@@ -23,6 +23,9 @@ final class SimulatedCluster {
     /** Is added to each permit message between this node and another. */
     double delaySeconds;
 
+    /** Its reports lack the fields that release 0.3.0 does not know. */
+    boolean sendsOldReports;
+
     private final int index;
     private final PermitSource permits;
     private final List<Runnable> deferredActions = new ArrayList<>();
@@ -102,7 +105,8 @@ final class SimulatedCluster {
           receiver,
           () -> {
             PermitSyncReply reply =
-                receiver.permitNode.handleRequest(String.valueOf(index), request);
+                receiver.permitNode.handleRequest(
+                    String.valueOf(index), sendsOldReports ? removeNewFields(request) : request);
             receiver.sendMessage(this, () -> answerOnce.accept(reply));
           });
     }
@@ -220,6 +224,13 @@ final class SimulatedCluster {
   void restartNode(int index) {
     nodes.get(index).kill();
     nodes.set(index, new Node(index));
+  }
+
+  private static PermitSyncRequest removeNewFields(PermitSyncRequest request) {
+    PermitSyncRequest.Builder old = request.toBuilder();
+    old.getReportsBuilderList()
+        .forEach(report -> report.clearThrottledCount().clearRetryDemandCount().clearKeepsRate());
+    return old.build();
   }
 
   private double drawLatency() {

@@ -4,11 +4,13 @@ import dev.surety.core.port.PermitRequest;
 import dev.surety.core.schedule.SimulatedLanes.Reply;
 import dev.surety.protocol.Evidence;
 import dev.surety.protocol.EvidenceKind;
+import dev.surety.protocol.RefusalScope;
 import java.util.function.Function;
 
 /** A provider whose bucket holds one second of its rate, and that throttles when it is empty. */
 final class TokenBucketProvider implements Function<PermitRequest, Reply> {
   double ratePerSecond;
+  boolean namesScope = true;
   private final VirtualTime time;
   private final long retryAfterMs;
   private double tokenCount;
@@ -31,6 +33,9 @@ final class TokenBucketProvider implements Function<PermitRequest, Reply> {
       return new Reply(EvidenceKind.EVIDENCE_KIND_APPLIED, 0.05);
     }
     Evidence.Builder evidence = Evidence.newBuilder().setKind(EvidenceKind.EVIDENCE_KIND_THROTTLED);
+    if (!namesScope) {
+      evidence.setScope(RefusalScope.REFUSAL_SCOPE_TARGET).setScopeUnknown(true);
+    }
     return new Reply(evidence.setRetryAfterMs(retryAfterMs).build(), 0.01);
   }
 }

@@ -53,7 +53,12 @@ public record Evidence(
     TARGET,
     PROVIDER,
     /** Only this obligation's next call, as for a limit on lookups that sends do not share. */
-    CALL
+    CALL,
+    /**
+     * The target. A throttled reply also slows the account, once several targets and streams get
+     * one.
+     */
+    UNKNOWN
   }
 
   /** The request may or may not have taken effect, or may still. */
