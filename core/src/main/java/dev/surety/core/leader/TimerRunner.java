@@ -12,9 +12,17 @@ import dev.surety.protocol.OffsetValue;
 import dev.surety.protocol.Rule;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
-/** Fires due timers from the index that is ordered by time. A waiting timer costs no memory. */
+/**
+ * Fires due timers from the index that is ordered by time. A waiting timer costs no memory. While
+ * one stream has a backlog of them, a second cursor reads ahead and fires those of the others.
+ */
 public final class TimerRunner {
   private static final int PAGE_SIZE = 128;
 
@@ -23,7 +31,40 @@ public final class TimerRunner {
 
   private static final byte[] NO_KEY = {};
 
+  /** Bounds how long one round of the second cursor occupies the event loop. */
+  private static final int MAX_LOOKAHEAD_PAGE_COUNT = 32;
+
+  /** A stream with this part of a round's count or bytes has a backlog. */
+  private static final int BACKLOG_DIVISOR = 4;
+
+  private static final int MAX_BACKLOG_STREAM_COUNT = 256;
+
+  /** The timers that one cursor has fired for one log entry. */
+  private static final class Round {
+    private final Map<String, Long> costsByStream = new HashMap<>();
+    private int count;
+    private long byteCount;
+
+    boolean isFull() {
+      return count == PAGE_SIZE || byteCount >= PAGE_BYTES;
+    }
+
+    /** Returns whether {@code stream} has a backlog. */
+    boolean addTimer(String stream, long timerBytes) {
+      count++;
+      byteCount += timerBytes;
+      long cost = Math.max(timerBytes, PAGE_BYTES / PAGE_SIZE);
+      return costsByStream.merge(stream, cost, Long::sum) >= PAGE_BYTES / BACKLOG_DIVISOR;
+    }
+  }
+
   private final LeaderContext context;
+
+  /** The streams that the second cursor passes over, so that their timers stay in order. */
+  private final Set<String> backlogStreams = new HashSet<>();
+
+  /** Only those streams have timers before this key that were not fired. Null if there is none. */
+  private @Nullable Key lookaheadKey;
 
   /** No timer is due earlier. */
   private long earliestDueMs;
@@ -46,6 +87,9 @@ public final class TimerRunner {
       earliestDueMs = dueAtMs;
       earliestTimerKey = NO_KEY;
     }
+    if (lookaheadKey != null && dueAtMs <= getDueAtMs(lookaheadKey)) {
+      lookaheadKey = Table.DUE_TIMERS.createKey(dueAtMs, NO_KEY);
+    }
   }
 
   /** Returns the wall time at which there is more to do. */
@@ -66,31 +110,73 @@ public final class TimerRunner {
       from = page.nextKey();
     } while (entries.isEmpty() && from != null);
     earliestDueMs = Long.MAX_VALUE;
-    long byteCount = 0;
+    if (entries.isEmpty()) {
+      return;
+    }
+    // The next scan starts at this page's first timer, because its command may be rejected.
+    Key firstKey = entries.getFirst().key();
+    earliestDueMs = getDueAtMs(firstKey);
+    earliestTimerKey = getTimerKey(firstKey).getBytes();
+    if (lookaheadKey == null || lookaheadKey.compareTo(firstKey) <= 0) {
+      lookaheadKey = null;
+      backlogStreams.clear();
+    }
+    var round = new Round();
     for (BufferedStore.Entry<OffsetValue> entry : entries) {
-      byte[] key = entry.key().getBytes();
-      long dueAtMs = ByteBuffer.wrap(key).getLong(1);
-      Key timerKey = getTimerKey(entry.key());
-      // The next scan starts at this page's first timer, because its command may be rejected.
-      if (dueAtMs < earliestDueMs) {
-        earliestDueMs = dueAtMs;
-        earliestTimerKey = timerKey.getBytes();
-      }
-      if (dueAtMs > nowMs || byteCount >= PAGE_BYTES) {
+      if (getDueAtMs(entry.key()) > nowMs) {
         return;
       }
-      byteCount += context.state().getTimer(timerKey).getSerializedSize();
-      FireTimer.Builder fire =
-          FireTimer.newBuilder()
-              .setProcessorId(StreamKeys.parseScope(timerKey))
-              .setName(StreamKeys.parseName(timerKey));
-      inFlightCount++;
-      context
-          .batcher()
-          .submit(
-              Command.newBuilder().setStream(StreamKeys.parseStream(timerKey)).setFireTimer(fire),
-              result -> inFlightCount--);
+      if (round.isFull()) {
+        from = entry.key();
+        break;
+      }
+      fireTimer(entry.key(), round);
     }
+    if (from != null && !backlogStreams.isEmpty()) {
+      fireTimersAhead(
+          lookaheadKey == null || lookaheadKey.compareTo(from) < 0 ? from : lookaheadKey, nowMs);
+    }
+  }
+
+  private void fireTimersAhead(Key startKey, long nowMs) {
+    var round = new Round();
+    Key from = startKey;
+    lookaheadKey = startKey;
+    for (int count = 0; from != null && count < MAX_LOOKAHEAD_PAGE_COUNT; count++) {
+      BufferedStore.Page<OffsetValue> page =
+          context.state().scan(Table.DUE_TIMERS.createKey(), from, PAGE_SIZE, OffsetValue.parser());
+      for (BufferedStore.Entry<OffsetValue> entry : omitTimersAwaitingUpgrade(page.entries())) {
+        if (getDueAtMs(entry.key()) > nowMs
+            || round.isFull()
+            || backlogStreams.size() >= MAX_BACKLOG_STREAM_COUNT) {
+          return;
+        }
+        // A fired timer's entry is gone before the next round. A rejected one is fired again.
+        lookaheadKey = entry.key();
+        if (!backlogStreams.contains(StreamKeys.parseStream(getTimerKey(entry.key())))) {
+          fireTimer(entry.key(), round);
+        }
+      }
+      from = page.nextKey();
+    }
+  }
+
+  private void fireTimer(Key dueKey, Round round) {
+    Key timerKey = getTimerKey(dueKey);
+    String stream = StreamKeys.parseStream(timerKey);
+    if (round.addTimer(stream, context.state().getTimer(timerKey).getSerializedSize())
+        && backlogStreams.size() < MAX_BACKLOG_STREAM_COUNT) {
+      backlogStreams.add(stream);
+    }
+    FireTimer.Builder fire =
+        FireTimer.newBuilder()
+            .setProcessorId(StreamKeys.parseScope(timerKey))
+            .setName(StreamKeys.parseName(timerKey));
+    inFlightCount++;
+    context
+        .batcher()
+        .submit(
+            Command.newBuilder().setStream(stream).setFireTimer(fire), result -> inFlightCount--);
   }
 
   /**
@@ -108,6 +194,10 @@ public final class TimerRunner {
             entry ->
                 !policy.predatesLoss(state.getTimer(getTimerKey(entry.key())).getRecoveryCount()))
         .toList();
+  }
+
+  private static long getDueAtMs(Key dueKey) {
+    return ByteBuffer.wrap(dueKey.getBytes()).getLong(1);
   }
 
   private static Key getTimerKey(Key dueKey) {

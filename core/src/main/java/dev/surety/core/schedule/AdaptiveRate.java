@@ -3,7 +3,7 @@ package dev.surety.core.schedule;
 /**
  * Follows a scope's real limit. The provider's allowance is empty at each throttled call, so the
  * calls that it accepted between two of them measure the limit. The rate restarts at that estimate
- * and grows until the next throttled call. See journal/adaptive-rate.md.
+ * and grows until the next throttled call. See journal/stream-shares.md.
  */
 final class AdaptiveRate {
   /** The rate grows by exp(GROWTH * x^3) after x steps: 4% after one, and fivefold after 3.4. */

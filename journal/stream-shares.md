@@ -1,0 +1,66 @@
+# One stream's share of the provider side
+
+## The problem
+
+`bench noisy-neighbor --streams 1000 --seconds 12` on `f91f4b03`, one run on a shared 32-core machine. The quiet streams' p99 in ms:
+
+| Case | p99 | Cause |
+|---|---|---|
+| Slow calls | 7,590 | One stream held the node's 1,024 permits. The limit of 512 unanswered calls ends with the first reply |
+| The same, at another provider of the origin | 7,893 | It held the event loop's 1,024 connections |
+| Large replies | 8,116 | Replies waited for memory while they held permits, and were parsed on the event loop |
+| One target gets 429 | 21,879 | The `http` connector charged it to the account |
+| 300 targets answer 503, all from the same moment | 15,980 | See [the last section](#what-is-left) |
+
+## The rule
+
+A call cannot be preempted, so taking turns is not enough: a stream whose calls are 800 times slower holds nearly every slot after a few rounds.
+`StreamShares` is the dynamic threshold of shared-memory switches: a stream may take more while it holds at most eight times what stays free.
+
+| Option | Verdict, by reasoning |
+|---|---|
+| A fixed quota | Wastes the resource when a stream is alone |
+| The threshold always | A stream alone gets 8/9 of a limit that the user configured |
+| The threshold only beside other streams | The first quiet stream waits for a whole slow call. **Used** for `concurrency` and reply memory, which may never be exceeded |
+| The reserve on top of the limit | **Used** for default permits and connections. A stream alone gets exactly 1,024, and so do many light ones together |
+| The withdrawn `StreamGate`, a queue before the provider's | It gated a waiter again after its target's token had arrived, and two waiters swapped for ever |
+| A gate that counts queued waiters | Lanes that wait for a failing target would block their stream's other lanes |
+
+A stream over its share loses its turn where it waits (`StreamFlows`). A waiter that arrives over its share with inner tokens returns them. That cannot repeat without a call,
+because such a stream holds a permit, and one that holds none always passes. A timer of 25 ms unblocks streams, so that no release has to find them.
+The first version spun on that timer: with only blocked waiters, nothing collected the due tokens, so the next wake stayed in the past.
+
+## Retries
+
+A retry is known from its obligation's attempt count, which survives a change of leader, or from its target's failures.
+The first call after one failure is not a retry. Otherwise, at a provider that fails 20% of calls, doubts would pile up until their key windows pass.
+
+A node cannot enforce the tenth by itself, since a node with only retries had half of the issuer's tokens. So it reports `retry_demand_count`.
+The node's 1/14 and the issuer's 1/35 add up to a tenth. Counting only the tokens of nodes without retries would be exact, but can starve a node.
+In virtual time, 300 failing targets beside a backlog take 7.1% of 200/s on one node and on three.
+
+A probe used to hold its account's slot while it waited for the provider, which left the choice between blocking the account and taking 40% of the limit.
+It now has the provider's turn first.
+
+## A 429 without a scope
+
+The withdrawn `RefusalHistory` had four extents and a window of 32 replies, which one stream with many targets fills by itself. Three sets of the last three names replace it.
+This is a guess about the provider, but it affects only when calls happen, and `throttle_scope` replaces it with a declaration.
+
+| First reaction | Verdict, by reasoning |
+|---|---|
+| Pause the account | One second of 20 delays 5% of the quiet events |
+| Delay only the lane | That `Retry-After` is capped at a minute, is not shown, and no resume ends it |
+| Lower the target's rate | Under a real account limit, every target would soon have a low rate of its own |
+| **Pause the target at the same rate** | Used. With a moving limit in virtual time, over 93% is used with 1, 2 and 64 targets, and 2.2%, 3.5% and under 2% of calls are throttled |
+
+## The adaptive rate
+
+`AdaptiveRate` is that of [the withdrawn features](withdrawn-features.md), whose patch has its comparison. The calls accepted between two throttled ones measure the limit.
+Nodes of 0.3.0 send no `throttled_count`, so each of their reports counts as one. With two of three such nodes, `AdaptiveRateTest` still uses over 93% with under 2% throttled.
+
+## What is left
+
+If 300 new targets fail at the same moment, 8 failures come in a row and open the provider's breaker. It then probes with their doubts, which keep failing, and tries a new obligation
+after 2, 8 and 32 s. In virtual time that stopped healthy work for up to 35 s. More first sends as probes would put more obligations in doubt in a real outage, so it was not changed.
+The first version of the benchmark's case did this. Its targets now begin to fail over 20 s.
