@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * its quantum per round, so none starves. The classes of retries share one turn for every {@link
  * #GRANTS_PER_RETRY} grants to the others, and the turns that no other class takes.
  */
+@SuppressWarnings("EnumOrdinal") // The order of the classes is their priority.
 final class FairQueue {
   enum Mode {
     NORMAL,

@@ -11,6 +11,7 @@ import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /** Measures what a partition's heaviest streams have used in the last 30 to 60 s of a term. */
+@SuppressWarnings("EnumOrdinal") // An index into counts that are never stored.
 public final class UsageMeter {
   /** The largest number of streams that a ranking can have. */
   public static final int MAX_RANKED_COUNT = 50;
