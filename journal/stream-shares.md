@@ -64,3 +64,8 @@ Nodes of 0.3.0 send no `throttled_count`, so each of their reports counts as one
 If 300 new targets fail at the same moment, 8 failures come in a row and open the provider's breaker. It then probes with their doubts, which keep failing, and tries a new obligation
 after 2, 8 and 32 s. In virtual time that stopped healthy work for up to 35 s. More first sends as probes would put more obligations in doubt in a real outage, so it was not changed.
 The first version of the benchmark's case did this. Its targets now begin to fail over 20 s.
+
+## Seeds
+
+`SchedulingSeedSearch` found no failure in seeds 1,000,000 to 1,029,999 of `noLaneIsStrandedByAnyMixOfFaults`, nor in 37,000 seeds of `limitsHoldThroughFailoversAndMessageLoss`.
+Both now also draw streams with many lanes and 429s without a scope.
