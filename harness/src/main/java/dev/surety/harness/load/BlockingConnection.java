@@ -1,6 +1,7 @@
 package dev.surety.harness.load;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.surety.harness.cluster.ClusterClient;
 import java.io.BufferedInputStream;
@@ -19,7 +20,7 @@ final class BlockingConnection implements AutoCloseable {
   private static final int TIMEOUT_MS = 10_000;
   private static final int BUFFER_BYTES = 1024;
 
-  record Response(int status, int retryAfterSeconds, boolean isLast, byte[] body) {}
+  record Response(int status, int retryAfterSeconds, boolean isLast, String body) {}
 
   private final Socket socket;
   private final InputStream input;
@@ -53,7 +54,8 @@ final class BlockingConnection implements AutoCloseable {
         default -> {}
       }
     }
-    return new Response(status, retryAfterSeconds, isLast, input.readNBytes(contentLength));
+    return new Response(
+        status, retryAfterSeconds, isLast, new String(input.readNBytes(contentLength), UTF_8));
   }
 
   @Override

@@ -138,6 +138,6 @@ final class AppendBatcher {
   }
 
   private static long computeCostBytes(Exchange append) {
-    return APPEND_COST_BYTES + append.getRequest().getSerializedSize();
+    return (long) APPEND_COST_BYTES + append.getRequest().getSerializedSize();
   }
 }
