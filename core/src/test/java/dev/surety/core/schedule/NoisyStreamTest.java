@@ -102,7 +102,12 @@ class NoisyStreamTest extends SchedulingFixture {
       lanes.addLane(index % nodeCount, "failing-" + index).account = "tenant-" + index % 100;
       time.runFor(0.1);
     }
-    lanes.addBacklog(5000, healthyNodeCount);
+    // Few streams give their nodes no more weight than a node with only retries has.
+    for (int index = 0; index < 5000; index++) {
+      Lane lane = lanes.addLane(index % healthyNodeCount, "backlog-" + index % healthyNodeCount);
+      lane.target = "t" + index;
+      lane.streamOpenCount = 5000;
+    }
     time.runFor(2);
     CallLog calls = runFor(20);
 
