@@ -15,6 +15,8 @@ public enum Rule {
   ENCODED_ATTRIBUTES(2),
   /** An emitted event inherits its source's tracestate. */
   INHERITED_TRACESTATE(2),
+  /** A head has a filter of the stream's lanes. */
+  LANE_FILTERS(3),
   /** A new stream's head has its greatest event id. */
   MAX_EVENT_IDS(3),
   /** A large payload is stored apart from its record. */

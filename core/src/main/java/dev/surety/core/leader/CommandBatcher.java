@@ -171,8 +171,10 @@ public final class CommandBatcher {
     while (getNextProposalNs(nowNs) <= nowNs) {
       int laneLagMs = pacer.takeLaneLag(nowNs);
       if (laneCycles.isEmpty()) {
-        pacer.recordProposal(nowNs);
-        proposeEntry(takeQueuedCommands(nowNs), laneLagMs);
+        List<Submission> submissions = takeQueuedCommands(nowNs);
+        // Commands that did not fit into this entry do not wait for a gap.
+        pacer.recordProposal(queue.isEmpty() ? submissions.size() : 0, nowNs);
+        proposeEntry(submissions, laneLagMs);
       } else {
         List<Submission> submissions = List.copyOf(laneCycles);
         laneCycles.clear();

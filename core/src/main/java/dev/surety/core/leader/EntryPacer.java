@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides how long a leader's queued commands wait for their entry although the log could take it:
- * while a lane has {@link LanePriority}, and while nothing waits for them. See journal/wake-ups.md.
+ * under load, while a lane has {@link LanePriority}, and while nothing waits for them. See
+ * journal/wake-ups.md.
  */
 public final class EntryPacer {
   static final long MAX_DEFERRAL_NS = MILLISECONDS.toNanos(40);
@@ -21,6 +22,12 @@ public final class EntryPacer {
   /** So that the entries of one event on a quiet partition are never delayed. */
   private static final int BURST_ENTRY_COUNT = 3;
 
+  /** A busy partition leaves this long for each command of its last entry, beyond the first few. */
+  private static final long GAP_NS_PER_COMMAND = 150_000;
+
+  private static final int MAX_GAPLESS_COMMAND_COUNT = 8;
+  private static final long MAX_GAP_NS = MILLISECONDS.toNanos(10);
+
   private final @Nullable LanePriority priority;
 
   /** The stream of each queued command that may wait. */
@@ -28,6 +35,7 @@ public final class EntryPacer {
 
   private long deferredUntilNs;
   private long pacedUntilNs = Long.MIN_VALUE / 2;
+  private long gapEndNs = Long.MIN_VALUE;
   private int laneLagMs;
 
   /** Without {@code priority}, no command waits. */
@@ -65,7 +73,7 @@ public final class EntryPacer {
     if (priority == null) {
       return nowNs;
     }
-    long pacedNs = pacedUntilNs + priority.getIntervalNs(nowNs);
+    long pacedNs = Math.max(gapEndNs, pacedUntilNs + priority.getIntervalNs(nowNs));
     return Math.max(pacedNs, queuedCount == deferredStreams.size() ? deferredUntilNs : nowNs);
   }
 
@@ -84,8 +92,10 @@ public final class EntryPacer {
     return lagMs;
   }
 
-  /** Counts an entry with the queued commands. */
-  void recordProposal(long nowNs) {
+  /** Counts an entry with {@code commandCount} of the queued commands. */
+  void recordProposal(int commandCount, long nowNs) {
+    long gapNs = (commandCount - MAX_GAPLESS_COMMAND_COUNT) * GAP_NS_PER_COMMAND;
+    gapEndNs = nowNs + Math.clamp(gapNs, 0, MAX_GAP_NS);
     deferredStreams.clear();
     long intervalNs = priority == null ? 0 : priority.getIntervalNs(nowNs);
     pacedUntilNs =

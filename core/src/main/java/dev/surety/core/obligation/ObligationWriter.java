@@ -236,7 +236,9 @@ public final class ObligationWriter {
       StreamWriter stream, long offset, OpenObligation.Builder open) {
     Key laneKey = stream.keys.createKey(Table.LANES, open.getProvider(), open.getTarget());
     LaneEnds ends =
-        stream.getOpenObligationCount() == 0 ? null : stream.store.get(laneKey, LaneEnds.parser());
+        stream.addLane(open.getProvider(), open.getTarget())
+            ? stream.store.get(laneKey, LaneEnds.parser())
+            : null;
     if (ends == null) {
       stream.store.insert(
           laneKey, LaneEnds.newBuilder().setHeadOffset(offset).setTailOffset(offset).build());

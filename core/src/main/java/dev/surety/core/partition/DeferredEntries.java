@@ -50,6 +50,16 @@ public final class DeferredEntries {
     timeoutNs = timeout.toNanos();
   }
 
+  /** Returns what an entry of {@code batchBytes} counts against the limit. */
+  static int measureEntry(int batchBytes) {
+    return batchBytes + ENTRY_OVERHEAD_BYTES;
+  }
+
+  /** A leader flushes after entries of this size, which leaves room for as many during transit. */
+  int getMaxUnflushedBytes() {
+    return machine.getMemory().scaleLimit(MAX_DEFERRED_BYTES) / 2;
+  }
+
   /** Returns the index of the last entry that is applied or deferred. */
   public long getLastIndex() {
     return entries.isEmpty() ? getAppliedIndex() : entries.getLast().index();
@@ -59,7 +69,7 @@ public final class DeferredEntries {
   public void addEntry(long index, ByteString batch, long nowNs) {
     EntryVersions.requireSupported(batch);
     entries.addLast(new Entry(index, batch, nowNs + timeoutNs));
-    deferredBytes += batch.size() + ENTRY_OVERHEAD_BYTES;
+    deferredBytes += measureEntry(batch.size());
     while (deferredBytes > machine.getMemory().scaleLimit(MAX_DEFERRED_BYTES)
         && !machine.hasWriteBacklog()) {
       applyFirstEntry();
@@ -147,7 +157,7 @@ public final class DeferredEntries {
 
   private Entry removeFirstEntry() {
     Entry entry = entries.removeFirst();
-    deferredBytes -= entry.batch().size() + ENTRY_OVERHEAD_BYTES;
+    deferredBytes -= measureEntry(entry.batch().size());
     return entry;
   }
 

@@ -65,6 +65,9 @@ public final class Partition {
   private long nextFlushNs;
   private long receivedIndexAtFlush;
 
+  /** What the followers hold of this leader's entries until its next flush. */
+  private long unflushedEntryBytes;
+
   public Partition(int index, BaseStore store, PartitionPorts ports) {
     this(index, store, ports, PartitionSettings.DEFAULT);
   }
@@ -126,10 +129,15 @@ public final class Partition {
       return;
     }
     PartitionLeader current = leader;
+    unflushedEntryBytes +=
+        current == null ? 0 : DeferredEntries.measureEntry(batch.getSerializedSize());
     List<CommandResult> results =
         machine.applyBatch(logIndex, batch, current == null ? StateObserver.NONE : current);
     if (current != null && attachment != null) {
       current.context.batcher().completeBatch(attachment, results);
+    }
+    if (current != null && unflushedEntryBytes >= deferred.getMaxUnflushedBytes()) {
+      machine.flushChanges();
     }
   }
 
@@ -150,7 +158,12 @@ public final class Partition {
     stopLeading();
     applyDeferredBatches();
     machine.flushChanges();
-    machine.setFlushListener(log::sendChanges);
+    unflushedEntryBytes = 0;
+    machine.setFlushListener(
+        changes -> {
+          unflushedEntryBytes = 0;
+          log.sendChanges(changes);
+        });
     // Brings the followers to the index at which this term's first changes start.
     log.sendChanges(FlushedChanges.newBuilder().setAppliedIndex(getAppliedIndex()).build());
     var reservation = new BudgetReservation("leader");
@@ -329,7 +342,7 @@ public final class Partition {
 
   private static DeferredEntries createDeferredEntries(
       StateMachine machine, PartitionSettings settings) {
-    return new DeferredEntries(machine, settings.flushInterval().plusSeconds(1));
+    return new DeferredEntries(machine, settings.flushInterval().plusSeconds(3));
   }
 
   /**

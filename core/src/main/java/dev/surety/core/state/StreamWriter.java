@@ -74,7 +74,25 @@ public final class StreamWriter {
 
   public void addOpenObligationCount(int delta) {
     getHead().setOpenObligationCount(getOpenObligationCount() + delta);
+    if (getOpenObligationCount() == 0) {
+      getHead().clearLaneFilter();
+    }
     changed = true;
+  }
+
+  /**
+   * Adds a lane to the head's filter, before its obligation is counted. Returns whether the lane
+   * may exist already, which then takes a read to find out.
+   */
+  public boolean addLane(String provider, String target) {
+    // The filter is stored, so this hash can never change. Java specifies String.hashCode.
+    long laneBit = 1L << ((31 * provider.hashCode() + target.hashCode()) * 0x9e3779b9 >>> 26);
+    long filter = getHead().getLaneFilter();
+    boolean hasNoLane = getOpenObligationCount() == 0;
+    if (hasNoLane ? state.isApplying(Rule.LANE_FILTERS) : filter != 0) {
+      getHead().setLaneFilter(filter | laneBit);
+    }
+    return !hasNoLane && (filter == 0 || (filter & laneBit) != 0);
   }
 
   /** Returns a record with the command's time, for an input from outside the runtime. */

@@ -43,6 +43,16 @@ class EntryPacerTest {
   }
 
   @Test
+  void onlyALargeEntryIsFollowedByAGap() {
+    pacer.recordProposal(8, START_NS);
+    assertThat(pacer.getProposalNs(1, START_NS)).isEqualTo(START_NS);
+    pacer.recordProposal(28, START_NS);
+    assertThat(pacer.getProposalNs(1, START_NS)).isEqualTo(START_NS + MILLISECONDS.toNanos(3));
+    pacer.recordProposal(2000, START_NS);
+    assertThat(pacer.getProposalNs(1, START_NS)).isEqualTo(START_NS + MILLISECONDS.toNanos(10));
+  }
+
+  @Test
   void nothingWaitsWithoutAPriority() {
     assertThat(new EntryPacer(null).canDefer(1)).isFalse();
   }
@@ -55,7 +65,7 @@ class EntryPacerTest {
 
     for (int count = 0; count < 3; count++) {
       assertThat(pacer.getProposalNs(1, START_NS)).isEqualTo(START_NS);
-      pacer.recordProposal(START_NS);
+      pacer.recordProposal(1, START_NS);
     }
     assertThat(pacer.getProposalNs(1, START_NS)).isEqualTo(START_NS + MILLISECONDS.toNanos(5));
   }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.OpenSslContextOption;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
@@ -159,6 +160,8 @@ public final class ClusterClient {
 
   private static SslContext createTlsContext(SslProvider provider, @Nullable Path caFile) {
     SslContextBuilder builder = SslContextBuilder.forClient().sslProvider(provider);
+    // Like the JDK's TLS. A post-quantum key share would add to the nodes' measured work.
+    builder.option(OpenSslContextOption.GROUPS, new String[] {"x25519", "secp256r1"});
     try {
       return (caFile == null ? builder : builder.trustManager(caFile.toFile())).build();
     } catch (SSLException | IllegalArgumentException e) {

@@ -55,6 +55,8 @@ public final class MockProvidersCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "--instant-limit: expected at least 0, actual " + instantRequestsPerSecond);
     }
+    // The groups of the JDK's TLS, whichever library serves it. Must precede that library's start.
+    System.setProperty("jdk.tls.namedGroups", "x25519,secp256r1,secp384r1,secp521r1");
     Path file = logFile;
     if (file == null) {
       file = Files.createTempFile("surety-providers", ".log");
