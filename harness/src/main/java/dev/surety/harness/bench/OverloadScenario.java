@@ -91,6 +91,7 @@ final class OverloadScenario {
             Math.min(isSingle ? SINGLE_PRODUCER_COUNT : BATCH_PRODUCER_COUNT, streams.getCount()),
             maxPendingCount,
             (int) (offeredRate * schedule.toMillis() / 1000) + 1)) {
+      testbed.waitForSetup("the producers to connect", producers::isConnected);
       leaders.recordLeaders(testbed.listLeaderIds(), 0);
       long initialCount = countOutcomes();
       long startNanos = System.nanoTime();

@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.StringJoiner;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -22,6 +23,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.stream.IntStream;
 
 /**
  * Many producers of one run, each with a connection, which obey {@code Retry-After}. The schedule
@@ -32,7 +34,7 @@ public final class Producers implements EventSender, AutoCloseable {
   public enum Mode {
     /** Each in a request of its own, to its partition's leader. */
     SINGLE,
-    /** Up to {@link #MAX_BATCH_SIZE} streams in a request to {@code /v1/appends}, to any node. */
+    /** About {@link #MAX_BATCH_SIZE} streams in a request to {@code /v1/appends}, to any node. */
     BATCHED
   }
 
@@ -49,6 +51,7 @@ public final class Producers implements EventSender, AutoCloseable {
   private final LeaderRouter router;
   private final Semaphore pendingPermits;
   private final Semaphore connectPermits = new Semaphore(MAX_CONNECTING_COUNT);
+  private final CountDownLatch connected;
   private final AtomicLongArray lastSendMicros;
   private final List<BlockingQueue<Request>> queuesByNode = new ArrayList<>();
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
@@ -59,6 +62,7 @@ public final class Producers implements EventSender, AutoCloseable {
     this.mode = mode;
     router = new LeaderRouter(client);
     pendingPermits = new Semaphore(maxPendingCount);
+    connected = new CountDownLatch(producerCount);
     lastSendMicros = new AtomicLongArray(eventCount);
     for (URI nodeUrl : client.getNodeUrls()) {
       var queue = new LinkedBlockingQueue<Request>();
@@ -80,19 +84,17 @@ public final class Producers implements EventSender, AutoCloseable {
 
   private void enqueueEvents(LoadRun run, int firstIndex, int count) {
     pendingPermits.acquireUninterruptibly(count);
-    Set<String> batchStreams = new HashSet<>();
-    List<Integer> batch = new ArrayList<>();
-    for (int index = firstIndex; index < firstIndex + count; index++) {
-      // A stream can occur only once in a request.
-      if (mode == Mode.BATCHED && batchStreams.add(run.getEvent(index).stream())) {
-        batch.add(index);
-      } else {
-        enqueueRequest(new Request(run, List.of(index)));
-      }
+    List<Integer> indexes = IntStream.range(firstIndex, firstIndex + count).boxed().toList();
+    if (mode == Mode.BATCHED) {
+      enqueueRequest(createBatch(run, indexes));
+    } else {
+      indexes.forEach(index -> enqueueRequest(new Request(run, List.of(index))));
     }
-    if (!batch.isEmpty()) {
-      enqueueRequest(new Request(run, batch));
-    }
+  }
+
+  /** Returns whether as many connections were opened as there are producers. */
+  public boolean isConnected() {
+    return connected.getCount() == 0;
   }
 
   /** Returns when the latest request with the event at {@code index} was sent. */
@@ -118,19 +120,54 @@ public final class Producers implements EventSender, AutoCloseable {
   private void runProducer(URI nodeUrl, BlockingQueue<Request> queue) {
     try {
       while (true) {
-        Request request = queue.take();
         try (var connection = openConnection(nodeUrl)) {
-          while (sendRequest(connection, request)) {
-            request = queue.take();
-          }
+          connected.countDown();
+          while (trySendRequest(connection, takeRequest(queue))) {}
         } catch (IOException e) {
-          String cause = e instanceof SocketTimeoutException ? "timeout" : "connection closed";
-          request.run.recordRefusal(cause);
-          retryLater(request, RETRY_DELAY_SECONDS);
+          TimeUnit.SECONDS.sleep(RETRY_DELAY_SECONDS);
         }
       }
     } catch (InterruptedException e) {
       // close() ends this thread.
+    }
+  }
+
+  /** Joins what remains of refused batches, which would otherwise take all connections. */
+  private Request takeRequest(BlockingQueue<Request> queue) throws InterruptedException {
+    Request first = queue.take();
+    if (mode == Mode.SINGLE || first.indexes.size() == MAX_BATCH_SIZE) {
+      return first;
+    }
+    List<Integer> indexes = new ArrayList<>(first.indexes);
+    for (Request next; indexes.size() < MAX_BATCH_SIZE && (next = queue.poll()) != null; ) {
+      indexes.addAll(next.indexes);
+    }
+    return createBatch(first.run, indexes);
+  }
+
+  /** A stream can occur only once in a request, so its further events are queued by themselves. */
+  private Request createBatch(LoadRun run, List<Integer> indexes) {
+    Set<String> streams = new HashSet<>();
+    List<Integer> batch = new ArrayList<>();
+    for (int index : indexes) {
+      if (streams.add(run.getEvent(index).stream())) {
+        batch.add(index);
+      } else {
+        enqueueRequest(new Request(run, List.of(index)));
+      }
+    }
+    return new Request(run, batch);
+  }
+
+  /** Returns whether {@code connection} can be used again. */
+  private boolean trySendRequest(BlockingConnection connection, Request request) {
+    try {
+      return sendRequest(connection, request);
+    } catch (IOException e) {
+      request.run.recordRefusal(
+          e instanceof SocketTimeoutException ? "timeout" : "connection closed");
+      retryLater(request, RETRY_DELAY_SECONDS);
+      return false;
     }
   }
 
@@ -151,7 +188,6 @@ public final class Producers implements EventSender, AutoCloseable {
     }
   }
 
-  /** Returns whether {@code connection} can be used again. */
   private boolean sendRequest(BlockingConnection connection, Request request) throws IOException {
     LoadRun run = request.run;
     Map.Entry<String, String> pathAndBody = formatRequest(request);
