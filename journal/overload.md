@@ -1,0 +1,69 @@
+# Overload, and sharing the way to the log
+
+At three times its sustainable rate, release 0.3.0 acknowledged nearly every append, while effects fell from 14,000 to 2,200 a second and 32 leaders were replaced as sick.
+Appends and the later steps of accepted events shared one FIFO queue, and an append needs one round of the log where its effect needs two more. So new work displaced accepted work.
+[Admission](../docs/architecture.md#admission) has the resulting rules. The window and its controller come from the [withdrawn patch](withdrawn-features.md), whose journal has their tuning.
+
+All figures here are single runs on a 32-core machine that ran builds and tests meanwhile, with a load average of 60 to 190. The cluster had 12 cores. Differences under a third mean nothing.
+
+## What each part gains
+`bench overload --rate R --seconds 20` or `25`, with the switches of [variants.patch](experiments/overload/variants.patch). These runs used an early producer, whose refused remainders took its connections, so they offered less than five times the rate.
+
+| Build | Load | Outcomes a second | Effect p99, s |
+|---|---|---|---|
+| Before | Single appends | 8,850 | 18.0 |
+| Before | `/v1/appends` | 4,996 | median 29.7 |
+| A fixed window | `/v1/appends` | 22,907 | 12.7 |
+| A window that follows the lag | Single appends | 31,780 | 2.2 |
+| The same | `/v1/appends` | 33,701 | 3.1 |
+| The same | `/v1/appends`, repeated after 100 ms whatever `Retry-After` says | 40,294 | 2.1 |
+| The same | Five obligations for each event | 20,875 | 25.6 |
+| Also counting obligations, and with a tolerated backlog | Five obligations for each event | 39,838 | 6.9 |
+
+No leader moved in any of these runs, those before the change included. So they did not reproduce the 32 replacements, and the rules for sick nodes are unchanged:
+they already ignore a loop that is merely busy, and compare a node with the others. What admission removes is the backlog that could make one node an outlier.
+
+## The measure of lag
+| Option | Verdict |
+|---|---|
+| The age of the oldest host that waits for a worker | Misses the wait for permits, and one hung processor would throttle every project |
+| The duration of a log round | Sees only the node's own saturation, but needs a guess at what a round costs on this disk and network |
+| **From an event to its first attempt, read when the obligation is settled** | **Used.** It covers every stage. Work that does not finish gives no sample, so an outage needs no rule. It needs no hook in the dispatcher or the reconciler |
+
+Lag only sizes the window, and never refuses by itself. That makes a false signal cheap: if the cause is outside the node, rounds stay short and a small window still admits thousands of appends a second.
+Each stream counts once in an interval, so a hot lane is no lag. Neither is the wait for a limit that the user declared.
+
+## A deploy is recorded, not inferred
+The patch told a burst from overload by whether the same streams returned, with two hash sets and five constants. A leader knows when a worker connects or leaves, so that fact replaced the detector.
+**The cost:** a deploy during overload suspends the controller for 10 s, and the backlog of that time is then tolerated until the overload ends. The fixed window still applies.
+
+## Two wrong guesses
+1. **That a sixteenth is small enough.** With five obligations for each event, 15 appends a round are still twice the capacity. From a lateness of 2, the window is now divided by the measured obligations for each append.
+2. **That a shrinking backlog marks the end of an outage.** That rule kept the window open while old work drained. But the controller's own success also shrinks the backlog, so it reopened the window every third interval,
+   and in virtual time the backlog grew from 18,000 to 72,000 in 45 s. Overload adds at most a second of lag a second, so a lag that appears at its full size is now taken for an outage's, and twice its backlog is tolerated.
+
+With that fan-out the window still oscillates, with a period of 5 to 6 s. The p99 of 6.9 s is the overshoot of the first seconds.
+
+## Retry-After
+Each refusal extends a horizon by half the time that the append would take, and gets that horizon as its delay, between 1 and 5 s. Few refusals leave it at 1 s. Its gain was not measured by itself.
+
+## Forwarding
+A node had two messages in flight for each partition, and each is answered with its last append. With a queue at the leader, that would hide a second, unbounded wait at the forwarder.
+A message now leaves the window after 20 ms. Busy streams share none with quiet ones. A reply for each append would be exact, but needs a new message between nodes.
+
+## The command queue
+Deficit round robin over all commands would cost a heap operation for each, and reorder commands around changes of configuration. Instead each stream has a window of 256 commands in the one FIFO queue.
+A command without a stream first admits every stream's excess, so it stays a barrier.
+
+## HTTP
+Stream prefixes had shares, but most deployments use one token. A share by stream alone leaves a ninth, then a ninth of that, and so on, to each later stream. Stalled transfers can be ended, so the client that holds the most is evicted instead.
+Pages can be evicted only after 1 s, or readers of large pages would end each other's healthy transfers.
+
+| `noisy-neighbor`, the quiet streams' p99 in ms | Without the neighbor | With it |
+|---|---|---|
+| Large events | 23 | 86 |
+| Stalled connections | 14 | 51 |
+| Emit loop | 37 | 27 |
+| Two events a second with 9,000 obligations each, before the [index of lane heads](lane-index.md) | 18 | 701 |
+
+In the last row appends had a p99 of 227 ms. One commit is atomic, so its partition's event loop does nothing else while it is applied. Connections are not shared by stream: a client with thousands of stalled requests delays new connections for up to 15 s.
