@@ -24,8 +24,8 @@ The tree of shares exists only from when the cache is full until it is half empt
 - The simulation's check that the index equals the lanes failed in 4 of the first 150 seeds. Appending to a lane rewrote its tail without the index. That looked harmless, since only `next_offset` changes, but after a restore the value that is read back also has a lost attempt.
 - The check also assumed that a restore only ever moves a head to an earlier phase. A reserved head that is not prepared yet moves back to unsent. So a leader takes a lane's key from stored values only.
 - A restore from a backup withholds obligations when they are read, which makes a head due that is scheduled for next month. The old pass read everything and hid that. Such a restore now repeats the migration.
+- The first version did not recognise a stream with one lane in each of many accounts. After a change of leader it filled the cache, and later accounts waited a minute for its lanes to age out. A phase now also counts its streams, and a cursor passes over such a stream's entries. While they exceed the cache, it reads them again a second after each pass.
 
 ## Known gaps
-- A stream whose lanes are spread over more blocked accounts than the cache has room is not recognised as one owner. New work passes it, but after a change of leader the provider's later accounts wait for lanes to age out.
 - Deadlines are one queue by time, so a mass expiry delays later expiries. No expired obligation is sent meanwhile.
 - `oldest_open_age` now covers cached heads only, so it is a lower bound beyond the cache.

@@ -104,6 +104,27 @@ class LaneCacheTest {
   }
 
   @Test
+  void newLeaderQueuesAnotherStreamBehindOneWithALaneInEachOfManyAccounts() {
+    PartitionFixture small = createSmallFixture(KEYS_ONLY);
+    small.permitsAvailable = false;
+    recordLanes(
+        small,
+        "s",
+        SMALL_BACKLOG_COUNT,
+        index -> createObligation("t" + index).setAccount("a" + index));
+    recordLanes(small, "quiet", "last-in-key-order", "t", 1);
+
+    small.restart();
+    small.advanceTime(Duration.ofMillis(50));
+
+    assertThat(countQueued(small, request -> request.stream().equals("quiet"))).isOne();
+    assertThat(small.getStatistics().getRecovered()).isTrue();
+    small.grantPermits();
+    small.advanceTime(Duration.ofSeconds(2));
+    assertThat(getCounts(small).getFulfilledCount()).isEqualTo(SMALL_BACKLOG_COUNT + 1);
+  }
+
+  @Test
   void chargesALaneToTheAccountOfItsNextHead() {
     PartitionFixture small = createSmallFixture(KEYS_ONLY);
     small.permitsAvailable = false;
@@ -158,7 +179,7 @@ class LaneCacheTest {
           index ->
               createObligation("t" + random.nextInt(200))
                   .setProvider(random.nextInt(4) == 0 ? "chat" : PROVIDER)
-                  .setAccount("a" + random.nextInt(1 << random.nextInt(4)))
+                  .setAccount("a" + random.nextInt(1 << random.nextInt(seed % 2 == 0 ? 4 : 12)))
                   .setNotBeforeMs(
                       random.nextInt(4) > 0 ? 0 : small.getWallMs() + random.nextInt(200_000)));
       String account = "a" + random.nextInt(3);

@@ -1,5 +1,6 @@
 package dev.surety.core.reconcile;
 
+import dev.surety.core.share.FairShare;
 import dev.surety.core.share.IndexedHeap;
 import dev.surety.core.state.LaneHead;
 import dev.surety.core.state.LaneHead.Level;
@@ -7,6 +8,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +21,9 @@ import org.jspecify.annotations.Nullable;
 final class CacheShare extends IndexedHeap.Element {
   private static final List<Level> LEVELS =
       List.of(Level.TABLE, Level.PROVIDER, Level.PHASE, Level.ACCOUNT, Level.STREAM);
-  private static final int STREAM_DEPTH = LEVELS.size() - 1;
+  private static final int PHASE_DEPTH = LEVELS.indexOf(Level.PHASE);
+  private static final int ACCOUNT_DEPTH = LEVELS.indexOf(Level.ACCOUNT);
+  private static final int STREAM_DEPTH = LEVELS.indexOf(Level.STREAM);
 
   /** A search for a victim gives up after this many lanes. The next one continues behind them. */
   private static final int MAX_PROBE_COUNT = 8;
@@ -38,6 +42,12 @@ final class CacheShare extends IndexedHeap.Element {
 
   private final @Nullable IndexedHeap<CacheShare> largestFirst;
 
+  /** A phase also counts each stream, which can spread its lanes over many small accounts. */
+  private final @Nullable FairShare<String, CacheShare> leavesByStream;
+
+  /** A leaf's item in {@link #leavesByStream} of its phase. */
+  private FairShare.@Nullable Item<String, CacheShare> streamItem;
+
   /** The hand of the CLOCK algorithm in the ring of children. A new child is inserted before it. */
   private @Nullable CacheShare hand;
 
@@ -50,6 +60,7 @@ final class CacheShare extends IndexedHeap.Element {
     this.owner = owner;
     depth = parent == null ? 0 : parent.depth + 1;
     children = depth < STREAM_DEPTH ? new HashMap<>() : null;
+    leavesByStream = depth == PHASE_DEPTH ? new FairShare<>() : null;
     largestFirst = depth < STREAM_DEPTH ? new IndexedHeap<>(LARGEST_FIRST) : null;
   }
 
@@ -69,11 +80,13 @@ final class CacheShare extends IndexedHeap.Element {
     }
     CacheShare leaf = share.linkChild(lane);
     leaf.addCost(lane.id.getCost());
+    leaf.streamItem = leaf.getPhaseLeaves().add(lane.id.stream(), leaf, lane.id.getCost());
     return leaf;
   }
 
   /** Removes this leaf, and each ancestor that then has no lane. */
   void removeLeaf() {
+    getPhaseLeaves().remove(Objects.requireNonNull(streamItem));
     addCost(-cost);
   }
 
@@ -104,6 +117,32 @@ final class CacheShare extends IndexedHeap.Element {
     return own != null && own.cost >= minCost ? own.findEnclosingShare(head, minCost) : this;
   }
 
+  /** Whether this is a phase in which the stream of {@code head} has at least {@code minCost}. */
+  boolean hasLargeStream(LaneHead head, int minCost) {
+    return leavesByStream != null && leavesByStream.getCost(head.stream()) >= minCost;
+  }
+
+  /**
+   * If this is a phase, returns a lane of a stream that exceeds that of {@code head} by more than
+   * {@code tolerance}, or null. The lane's account is small, so it cannot claim the room back.
+   */
+  @Nullable Lane findLaneOfLargerStream(LaneHead head, int tolerance) {
+    for (int count = 0; count < MAX_PROBE_COUNT && leavesByStream != null; count++) {
+      FairShare.Item<String, CacheShare> item = leavesByStream.findVictim(head.stream(), tolerance);
+      if (item == null) {
+        break;
+      }
+      CacheShare leaf = item.getValue();
+      leavesByStream.skipVictim(item);
+      if (leaf.owner instanceof Lane lane
+          && lane.isEvictable()
+          && leaf.getAncestor(ACCOUNT_DEPTH).cost <= tolerance) {
+        return lane;
+      }
+    }
+    return null;
+  }
+
   /** Returns a lane of this share that matches {@code filter}, or null. */
   @Nullable Lane findLane(Predicate<Lane> filter) {
     for (int count = 0; count < MAX_PROBE_COUNT && hand != null; count++) {
@@ -117,6 +156,16 @@ final class CacheShare extends IndexedHeap.Element {
       }
     }
     return null;
+  }
+
+  private FairShare<String, CacheShare> getPhaseLeaves() {
+    return Objects.requireNonNull(getAncestor(PHASE_DEPTH).leavesByStream);
+  }
+
+  private CacheShare getAncestor(int ancestorDepth) {
+    return depth == ancestorDepth
+        ? this
+        : Objects.requireNonNull(parent).getAncestor(ancestorDepth);
   }
 
   private CacheShare findLargestShare(int tolerance) {

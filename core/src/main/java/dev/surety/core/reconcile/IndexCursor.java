@@ -33,6 +33,7 @@ final class IndexCursor {
   /** Where the next pass starts, or null if none is needed. */
   private @Nullable Key restartKey;
 
+  private long earliestRestartNs = Long.MIN_VALUE;
   private Key lastChildPrefix;
   private boolean isOwnTurn;
 
@@ -57,14 +58,26 @@ final class IndexCursor {
     }
   }
 
+  /**
+   * Leaves the entry {@code key} to the next pass, which starts no sooner than {@code restartNs}.
+   */
+  void skipEntry(Key key, long restartNs) {
+    seek(key.getSuccessor());
+    requestEntry(key);
+    earliestRestartNs = restartNs;
+  }
+
   void requestAllEntries() {
     restartKey = prefix;
     children.values().forEach(IndexCursor::requestAllEntries);
   }
 
-  /** Returns the cursor of this tree whose turn it is, or null if all passes are complete. */
-  @Nullable IndexCursor selectCursor() {
-    if (nextKey == null && restartKey != null) {
+  /**
+   * Returns the cursor of this tree whose turn it is, or null if all passes are complete. It has no
+   * next key if its restart is not due yet.
+   */
+  @Nullable IndexCursor selectCursor(long nowNs) {
+    if (nextKey == null && restartKey != null && nowNs >= earliestRestartNs) {
       Key key = restartKey;
       restartKey = null;
       seek(key);
@@ -74,13 +87,13 @@ final class IndexCursor {
       Map.Entry<Key, IndexCursor> entry = children.higherEntry(lastChildPrefix);
       IndexCursor child = (entry != null ? entry : children.firstEntry()).getValue();
       lastChildPrefix = child.prefix;
-      IndexCursor selected = child.selectCursor();
+      IndexCursor selected = child.selectCursor(nowNs);
       if (selected != null) {
         return selected;
       }
       children.remove(child.prefix);
     }
-    return nextKey == null ? null : this;
+    return nextKey == null && restartKey == null ? null : this;
   }
 
   @Nullable Key getNextKey() {

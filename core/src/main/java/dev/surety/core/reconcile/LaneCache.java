@@ -101,6 +101,11 @@ final class LaneCache {
     return getShares().findEnclosingShare(head, tolerance).getLevel();
   }
 
+  /** Whether the account of {@code head} has few lanes, but its stream has many in others. */
+  boolean isOfScatteredStream(LaneHead head) {
+    return getShares().findEnclosingShare(head, tolerance).hasLargeStream(head, tolerance);
+  }
+
   /** Adds a lane that is not cached, also beyond the capacity. */
   Lane addLane(LaneHead head) {
     ProviderLanes group = groups.computeIfAbsent(head.provider(), ProviderLanes::new);
@@ -224,16 +229,20 @@ final class LaneCache {
   }
 
   private @Nullable Lane findVictim(LaneHead head, Replacement replacement) {
+    CacheShare share = getShares().findEnclosingShare(head, tolerance);
     Lane victim = getShares().findLaneOfLargerShare(head, tolerance);
+    victim = victim != null ? victim : share.findLaneOfLargerStream(head, tolerance);
     if (victim != null) {
       return victim;
     }
-    CacheShare share = getShares().findEnclosingShare(head, tolerance);
     long nowNs = context.getMonotonicNs();
     return switch (replacement) {
       case NONE -> null;
       case EXPIRED -> share.findLane(lane -> lane.isExpired(nowNs));
-      case ANY -> share.getLevel() == Level.STREAM ? null : share.findLane(Lane::isEvictable);
+      case ANY ->
+          share.getLevel() == Level.STREAM || share.hasLargeStream(head, tolerance)
+              ? null
+              : share.findLane(Lane::isEvictable);
     };
   }
 

@@ -1,5 +1,7 @@
 package dev.surety.core.reconcile;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import dev.surety.core.leader.LeaderContext;
 import dev.surety.core.reconcile.LaneCache.Replacement;
 import dev.surety.core.state.LaneHead;
@@ -29,6 +31,7 @@ final class LaneLoader {
 
   private static final long ROUND_INTERVAL_MS = 5;
   private static final long BLOCKED_INTERVAL_MS = 100;
+  private static final long SKIPPED_PASS_PAUSE_NS = SECONDS.toNanos(1);
 
   private final LeaderContext context;
   private final LaneCache lanes;
@@ -100,10 +103,10 @@ final class LaneLoader {
     int blockedCount = 0;
     boolean hasWork = true;
     while (hasWork && pageCount < ROUND_PAGE_COUNT && blockedCount < ROUND_BLOCKED_COUNT) {
-      IndexCursor cursor = root.selectCursor();
+      IndexCursor cursor = root.selectCursor(context.getMonotonicNs());
       if (cursor == null) {
         hasWork = false;
-      } else if (isStillBlocked(cursor)) {
+      } else if (cursor.getNextKey() == null || isStillBlocked(cursor)) {
         blockedCount++;
       } else {
         readPage(cursor);
@@ -122,7 +125,9 @@ final class LaneLoader {
 
   private boolean isStillBlocked(IndexCursor cursor) {
     LaneHead head = cursor.blockedHead;
-    if (head == null || lanes.tryMakeRoom(head, Replacement.EXPIRED)) {
+    if (head == null
+        || lanes.tryMakeRoom(head, Replacement.EXPIRED)
+        || lanes.isOfScatteredStream(head)) {
       return false;
     }
     cursor.delegateFrom(Objects.requireNonNull(cursor.getNextKey()), lanes.getContendedLevel(head));
@@ -140,7 +145,14 @@ final class LaneLoader {
         return;
       }
       LaneHead head = LaneHead.parseKey(key);
-      if (!tryLoad(head, Replacement.EXPIRED)) {
+      if (tryLoad(head, Replacement.EXPIRED)) {
+        continue;
+      }
+      if (lanes.isOfScatteredStream(head)) {
+        // No prefix has that stream's entries, so waiting here would block those in between.
+        cursor.skipEntry(key, context.getMonotonicNs() + SKIPPED_PASS_PAUSE_NS);
+        isRecovered = true;
+      } else {
         cursor.blockedHead = head;
         cursor.delegateFrom(key, lanes.getContendedLevel(head));
         return;
