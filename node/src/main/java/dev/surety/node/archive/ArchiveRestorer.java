@@ -50,8 +50,7 @@ public final class ArchiveRestorer implements ControllerRunner.Creator, AutoClos
 
   /** The node serves nothing yet, so the reads can have half of its heap. */
   private static final int PARALLELISM =
-      Math.clamp(
-          ProcessLimits.HEAP_BYTES / 2 / Archive.MAX_BYTES_PER_REQUEST, Archive.PARALLELISM, 64);
+      Math.clamp(ProcessLimits.HEAP_BYTES / 2 / Archive.MAX_BYTES_PER_REQUEST, 2, 64);
 
   private final ClusterOptions options;
   private final RaftNode raft;

@@ -32,8 +32,11 @@ final class GroupUploader {
   private static final Duration BASE_INTERVAL = Duration.ofHours(6);
   private static final long MAX_READ_BYTES = 1 << 20;
 
-  /** Bounds what a restore replays: a base is due after this much log, or its own size if more. */
-  private static final long MIN_LOG_BYTES_PER_BASE = 256L << 20;
+  /**
+   * Bounds what a restore replays: a base is due after this much log, or a quarter of the stored
+   * bytes if more.
+   */
+  private static final long MIN_LOG_BYTES_PER_BASE = 64L << 20;
 
   /** What the uploaders of one node share. */
   record Dependencies(
@@ -237,7 +240,8 @@ final class GroupUploader {
         || (status.getConfigurationVersion() >= configuration.getVersion()
             && (nowMs - baseTimeMs >= BASE_INTERVAL.toMillis()
                 || baseFeatureVersion < configuration.getFeatureVersion()
-                || logBytesSinceBase >= Math.max(MIN_LOG_BYTES_PER_BASE, status.getStoredBytes())));
+                || logBytesSinceBase
+                    >= Math.max(MIN_LOG_BYTES_PER_BASE, status.getStoredBytes() / 4)));
   }
 
   private Base uploadBase(ArchiveSession session)

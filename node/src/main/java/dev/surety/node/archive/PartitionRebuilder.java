@@ -28,7 +28,7 @@ import java.util.concurrent.Semaphore;
 final class PartitionRebuilder {
   /** Bounds the entries that are read but not applied. */
   private static final int MAX_QUEUED_BYTES =
-      (int) Math.min(256 << 20, ProcessLimits.HEAP_BYTES / 8);
+      (int) Math.min(128 << 20, ProcessLimits.HEAP_BYTES / 16);
 
   private static final int ENTRY_OVERHEAD_BYTES = 256;
 
@@ -117,7 +117,10 @@ final class PartitionRebuilder {
         Thread.currentThread().interrupt();
         throw new InterruptedIOException("interrupted while restoring group " + group);
       }
-      var _ = submitStep(() -> applyEntry(entry)).thenRun(() -> freeBytes.release(size));
+      // The entry shares the bytes of its whole object, which the queue must not retain.
+      long index = entry.getIndex();
+      byte[] data = entry.getData().toByteArray();
+      var _ = submitStep(() -> applyEntry(index, data)).thenRun(() -> freeBytes.release(size));
     }
 
     /** The result never fails: {@link #failure} does, and later steps are skipped. */
@@ -139,9 +142,8 @@ final class PartitionRebuilder {
           thread);
     }
 
-    private void applyEntry(Entry entry) throws IOException {
-      machine.applyBatch(
-          entry.getIndex(), CommandBatch.parseFrom(entry.getData()), StateObserver.NONE);
+    private void applyEntry(long index, byte[] data) throws IOException {
+      machine.applyBatch(index, CommandBatch.parseFrom(data), StateObserver.NONE);
       if (machine.hasWriteBacklog()) {
         store.awaitWrites();
       }
