@@ -31,3 +31,7 @@ because it can be the decline of a lost request whose key has expired, while the
 
 The checker accepts it only for a copy with a kept key, under `caches_errors`, after a lookup's decline, if the provider never acknowledged a send and the contract can neither abort nor prove absence.
 The six mutants that rely on `unjustified outcome` are still detected.
+
+## Seed 551: a checker that demanded the impossible
+A keyless job was pending, and its sender's clock was 45 s behind. To the next leader the send was 57 s old, against a `lookup_retention` of 20 s, so `aborted` proved nothing and the outcome was `outcome_unknown`.
+The checker forbade that outcome for every long job, although it allowed the abort. It now allows it after an abort that only the clocks' error puts past the retention.

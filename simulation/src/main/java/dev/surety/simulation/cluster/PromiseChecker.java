@@ -334,6 +334,11 @@ final class PromiseChecker {
     getTrackedByKey(call).pendingForLong = true;
   }
 
+  /** The abort ends the job, and its reply may prove nothing to the cluster. */
+  void recordUntraceableAbort(ProviderCall call) {
+    getTrackedByKey(call).pendingForLong = false;
+  }
+
   void recordWitness(ProviderCall call, NodeProcess process) {
     getTracked(call.id()).witnesses.add(process);
   }

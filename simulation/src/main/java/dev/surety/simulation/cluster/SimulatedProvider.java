@@ -327,6 +327,16 @@ final class SimulatedProvider {
         >= getLookupRetentionMs(call) * 3 / 4;
   }
 
+  /** Whether only the clocks' error can make a keyless send seem older than the retention. */
+  private boolean isRetentionEndedByClocks(ProviderCall call) {
+    Long sendNs = lastSendTimesNs.get(call.obligation().getIdempotencyKey());
+    if (sendNs == null || contract.hasKeyRetentionMs()) {
+      return false;
+    }
+    long ageMs = (timeline.getNowNs() - sendNs) / Timeline.NS_PER_MS;
+    return ageMs < getLookupRetentionMs(call) * 3 / 4 && mayRetentionEnd(call, ageMs);
+  }
+
   /** Rule R4: no lookup can prove absence, and the key window has closed or the send has lapsed. */
   private boolean isAbortNeededForProof(ProviderCall call, Operation operation) {
     if (contract.hasLookupLagMs() && contract.hasRequestLifetimeMs()) {
@@ -350,6 +360,9 @@ final class SimulatedProvider {
   private EvidenceKind handleAbort(ProviderCall call, Operation operation) {
     if (isAbortNeededForProof(call, operation)) {
       cluster.checker.recordUnrequestedAbort(call);
+    }
+    if (isRetentionEndedByClocks(call)) {
+      cluster.checker.recordUntraceableAbort(call);
     }
     if (isForgotten(call, operation)) {
       operation.barred = true;
