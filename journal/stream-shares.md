@@ -59,6 +59,35 @@ This is a guess about the provider, but it affects only when calls happen, and `
 `AdaptiveRate` is that of [the withdrawn features](withdrawn-features.md), whose patch has its comparison. The calls accepted between two throttled ones measure the limit.
 Nodes of 0.3.0 send no `throttled_count`, so each of their reports counts as one. With two of three such nodes, `AdaptiveRateTest` still uses over 93% with under 2% throttled.
 
+## Due timers
+
+Listing the shared resources showed that due timers fired strictly by due time, 128 for each log entry. So a timer behind 9,000 of another stream waited for 70 entries.
+A second cursor now passes over the streams with a backlog. A stream that it has passed stays passed until the first cursor arrives, which keeps that stream's timers in order.
+
+## Result
+
+One run each, on a 32-core machine that builds and other benchmarks shared, with zero violations. The changes were not measured separately, but each case depends on a different one.
+"Reduced" is `--streams 1000 --seconds 12` on unpinned cores, at `5720eed4`. The full runs had priority, and are of a build just before it. The quiet streams' p99 in ms:
+
+| Case | Before, reduced | After | Without the neighbor | Size |
+|---|---|---|---|---|
+| Slow calls | 7,590 | 130 | 64 | full |
+| The same, at another provider of the origin | 7,893 | 250 | 52 | reduced |
+| Large replies | 8,116 | 26 | 12 | full |
+| One target gets 429 | 21,879 | 80 | 94 | reduced |
+| 300 targets answer 503 | another workload | 136, with a `retry_share` of 0.074 | 13 | full |
+| Hanging targets | 15 | 75 | 38 | reduced |
+| 9,000 obligations an event | 1,686 | **1,012** | 106 | reduced |
+| Large events | 539 | 153 | 21 | reduced |
+| Stalled connections | 431 | 125 | 28 | reduced |
+| Emit loop | 36 | 23 | 33 | reduced |
+| Hanging processor | not kept | 149 | 31 | reduced |
+
+The case with 9,000 obligations took 457 ms in a full run with priority at `5a4578f7`. Its appends are slow too, which suggests the event loop and not the permits. It was not profiled.
+Under a load average above 130, an earlier reduced run of slow calls took 2,288 ms.
+
+`bench throttle` at `5720eed4` used 0.952 of the real limit, with 0.7% of calls throttled, and recovered in 2 s.
+
 ## What is left
 
 If 300 new targets fail at the same moment, 8 failures come in a row and open the provider's breaker. It then probes with their doubts, which keep failing, and tries a new obligation
