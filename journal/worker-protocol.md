@@ -55,3 +55,16 @@ A host without a new event is background work, with its own queue, a quarter of 
 The worker starts such deliveries last. Under permanent saturation, idle streams are therefore not rebuilt until they get an event.
 
 ## The storm
+Each change was switched by itself with [a patch](experiments/worker-protocol/storm-switches.patch). [Two clusters ran side by side](experiments/event-cost/compare_variants.py) on an otherwise idle 32-vCPU AMD EPYC virtual machine,
+changing sides between pairs, and ended before the checker. Two clusters slow each other, so figures compare only within a pair. Each cell has `resume_p99_ms` as shipped, then with the switch.
+
+| Switch | Pair 1 | Pair 2 | Pair 3 | Decision |
+|---|---|---|---|---|
+| A fixed credit of 512 | 4,449; 4,377 | 3,752; 3,927 | 3,697; 3,776 | The adaptive credit gains a median of 79 ms, within the noise. It stays for workers with a limited capacity |
+| Redelivery at once | 4,290; 4,345 | 3,867; 4,052 | 3,962; 3,889 | The delay gains a median of 55 ms, within the noise. It stays because it makes a simultaneous kill one loss without traced deliveries |
+| A waiting host keeps its event | 5,050; 5,538 | 4,374; 4,359 | 4,089; 4,487 | **Not kept.** The head cache and the retained write buffer now serve that read |
+
+I had expected about 200 ms from each, as in the [earlier factorial experiment](bugs/deploy-production-misses-promise-5.md). A first pair on the shared machine, before other changes of the data path, had favored keeping the event (6,757; 6,331). A second did not (5,144; 5,229).
+
+Lost deliveries now return to the front of their queue. In one checked run on the shared machine, `resume_max_ms` was 4,080 with a p99 of 4,036, and none of the slowest 500 streams had an event in flight at the kill.
+`deploy-blocking` took 1,186 ms in one run there. The order's own gain was not measured.
