@@ -67,3 +67,13 @@ Pages can be evicted only after 1 s, or readers of large pages would end each ot
 | Two events a second with 9,000 obligations each, before the [index of lane heads](lane-index.md) | 18 | 701 |
 
 In the last row appends had a p99 of 227 ms. One commit is atomic, so its partition's event loop does nothing else while it is applied. Connections are not shared by stream: a client with thousands of stalled requests delays new connections for up to 15 s.
+
+## Result
+One run of `bench overload --seconds 45`, with a load average of 100 and zero violations. The search found 32,780 events/s. It resolves a rate to 10% and met the same noise, so a ratio can exceed 1.
+
+| Producers | Outcomes a second | `goodput_ratio` | Effect p99, ms | 429s | Timeouts, moved leaders |
+|---|---|---|---|---|---|
+| Single appends | 35,977 | 1.098 | 1,804 | 191 | 0, 0 |
+| `/v1/appends` | 33,263 | 1.015 | 2,248 | 1,424,010 | 0, 0 |
+
+Five times the rate is the producers' schedule, and not what arrives. The single producers each wait for their answer, so they were slowed and hardly refused. The batched ones obey `Retry-After`, and sent about twice the rate.
