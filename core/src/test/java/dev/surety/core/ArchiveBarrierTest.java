@@ -7,11 +7,13 @@ import static dev.surety.protocol.CallKind.CALL_KIND_SEND;
 import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_ABSENT;
 import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_APPLIED;
 import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_DECLINED;
+import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_MISCONFIGURED;
 import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_PREPARED;
 import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_THROTTLED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.surety.core.leader.ArchiveBarrier;
+import dev.surety.core.port.ProviderGateway;
 import dev.surety.core.state.StreamKeys;
 import dev.surety.protocol.ArchiveConfiguration;
 import dev.surety.protocol.Contract;
@@ -143,6 +145,28 @@ class ArchiveBarrierTest extends EffectTestBase {
     assertThat(fixture.calls)
         .extracting(call -> call.kind())
         .containsExactly(CALL_KIND_SEND, CALL_KIND_LOOKUP);
+  }
+
+  @Test
+  void restoreDoesNotDoubtAnObligationWithoutSecrets() {
+    startWithStalledArchive(LOOKUP, EVIDENCE_KIND_MISCONFIGURED);
+    fixture.credentialFingerprint = ProviderGateway.UNREADABLE_CREDENTIALS;
+    recordObligation("s");
+    fixture.uploadLog();
+
+    fixture.restoreArchive(next -> next);
+
+    var history = fixture.getObligation("s", 1).getOpen().getHistory();
+    assertThat(history.getAttemptCount()).isZero();
+    assertThat(history.getEvidence(0).getKind()).isEqualTo(EVIDENCE_KIND_MISCONFIGURED);
+    assertThat(fixture.calls).noneMatch(call -> call.tryStartPermit().getAsBoolean());
+
+    setReplies(EVIDENCE_KIND_APPLIED, EVIDENCE_KIND_ABSENT);
+    fixture.credentialFingerprint = 2;
+    fixture.changeProvider(provider -> provider.putSettings("url", "other"));
+    advanceSeconds(10);
+    fixture.uploadLog();
+    assertThat(getState("s")).isEqualTo(FULFILLED);
   }
 
   @Test

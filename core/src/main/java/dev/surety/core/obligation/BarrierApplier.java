@@ -3,6 +3,7 @@ package dev.surety.core.obligation;
 import dev.surety.core.effect.EffectRules;
 import dev.surety.core.effect.ProviderSettings;
 import dev.surety.core.effect.Reservations;
+import dev.surety.core.port.ProviderGateway;
 import dev.surety.core.port.TimeRange;
 import dev.surety.core.state.CommandResult;
 import dev.surety.core.state.PartitionState;
@@ -42,6 +43,17 @@ public final class BarrierApplier {
     return ProviderSettings.haveSameSettings(provider, currentProvider, obligation.getAccount())
         ? current
         : 0;
+  }
+
+  /**
+   * Whether {@code fingerprint} lets no attempt start. Such an obligation is not reserved, because
+   * a restore would pin it to settings that cannot make a request.
+   */
+  public static boolean lacksSecrets(
+      PartitionState state, OpenObligation obligation, long fingerprint) {
+    return fingerprint == ProviderGateway.UNREADABLE_CREDENTIALS
+        && !EffectRules.isPinned(obligation)
+        && !state.getProvider(obligation).getContract().getPrepare();
   }
 
   public static CommandResult applyReserve(StreamWriter stream, ReserveSend command) {
@@ -148,6 +160,7 @@ public final class BarrierApplier {
     PartitionState state = stream.state;
     return obligation.getAccount().equals(command.getAccount())
         && !ProviderVersions.haveSettingsChanged(state, obligation, command.getProviderVersion())
+        && !lacksSecrets(state, obligation, command.getCredentialFingerprint())
         && stream.now.latestMs() >= obligation.getNotBeforeMs()
         && (!obligation.hasPreviousOffset()
             || (state.getProvider(obligation).getContract().hasKeyRetentionMs()

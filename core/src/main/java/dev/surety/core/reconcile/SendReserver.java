@@ -108,6 +108,9 @@ final class SendReserver {
     if ((step != Step.SEND && step != Step.PREPARE) || permitsRequest(context, head)) {
       return Status.PERMITTED;
     }
+    if (BarrierApplier.lacksSecrets(state, head, context.getCurrentFingerprint(head))) {
+      return Status.PERMITTED; // The call only reports the error, and an attempt would be refused.
+    }
     if (!barrier.isStalled() && !Reservations.isReserved(head, describeUse(context, head))) {
       return Status.UNRESERVED;
     }
