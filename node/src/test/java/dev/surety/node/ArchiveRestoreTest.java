@@ -342,13 +342,32 @@ class ArchiveRestoreTest {
   void refusesToReplaceAnArchiveThatIsNewerThanTheDisks() throws Exception {
     startNodes(new String[] {"a"});
     ClusterMetadata metadata = getMetadata();
+    String clusterId = metadata.getConfiguration().getClusterId();
+    try (Archive archive = Archive.openArchive(url)) {
+      archive.joinHistory(archive.startHistory(clusterId, Groups.listGroups(metadata), "1"), "a");
+      assertThatThrownBy(() -> callAdmin(admin -> admin.enableArchive(url, null)))
+          .hasMessageContaining("--restore-from");
+
+      archive.startHistory(clusterId, Groups.listGroups(metadata), "2");
+      assertThatThrownBy(() -> callAdmin(admin -> admin.enableArchive(url, null)))
+          .hasMessageContaining("--restore-from");
+    }
+  }
+
+  /** A disable that follows an enable at once leaves such a history, without a mark. */
+  @Test
+  void replacesAHistoryThatNoNodeHasJoined() throws Exception {
+    startNodes(new String[] {"a"});
+    ClusterMetadata metadata = getMetadata();
     try (Archive archive = Archive.openArchive(url)) {
       archive.startHistory(
-          metadata.getConfiguration().getClusterId(), Groups.listGroups(metadata), "later");
+          metadata.getConfiguration().getClusterId(), Groups.listGroups(metadata), "abandoned");
     }
 
-    assertThatThrownBy(() -> callAdmin(admin -> admin.enableArchive(url, null)))
-        .hasMessageContaining("--restore-from");
+    callAdmin(admin -> admin.enableArchive(url, null));
+
+    waitUntilActive();
+    assertThat(getMetadata().getArchive().getHistoryNumber()).isEqualTo(2);
   }
 
   /** The store is unreachable at the disable, and gets the mark after a restart. */

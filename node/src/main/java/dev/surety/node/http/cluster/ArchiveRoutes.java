@@ -118,7 +118,12 @@ public final class ArchiveRoutes {
   /** A new history would replace one that may be newer than the disks. */
   private static void requireDisabled(Archive archive, History newest, ClusterMetadata metadata)
       throws IOException {
-    if (metadata.getUnmarkedArchivesList().stream()
+    // A history that no node has joined has no data. A disable can precede the record of its start.
+    if (newest.getParentNumber() == 0 && archive.listRuns(newest).isEmpty()) {
+      if (newest.getNumber() > 1) {
+        requireDisabled(archive, archive.readHistory(newest.getNumber() - 1), metadata);
+      }
+    } else if (metadata.getUnmarkedArchivesList().stream()
             .noneMatch(settings -> settings.getRequestId().equals(newest.getRequestId()))
         && !archive.isDisabled(newest.getNumber())) {
       throw new ApiException(
