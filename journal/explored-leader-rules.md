@@ -17,6 +17,10 @@ So the exploration said nothing of final doubts, resends of unconfirmed requests
 ## What failed
 The first run reported a false `declined` for contracts without keys. The model had let one obligation be a restored copy for one lookup and an ordinary obligation for the next. Being a copy is now a property of the whole run.
 
+I took that for the whole cause, but the trace came back in a longer form, which is a bug of production. A copy's first attempt is accepted, the reply is delayed, and the job is declined.
+A lookup's decline counts as `absent`, so a second attempt starts. The late reply then makes the copy accepted, and the same decline fails it while the second attempt takes effect.
+The next run found the same with an abort that reports the decline. Without keys, a decline from either call now counts only for an accepted copy with one attempt. The price is `outcome_unknown` for a copy that was retried, accepted and then declined.
+
 ## Cost
 With 2 attempts and 1 message, the 32 contracts had 3.2M states, and 5.9M with all new replies. So `bin/test` explores those replies with 1 message, and the earlier ones with 2 as before.
 

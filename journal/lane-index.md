@@ -20,6 +20,17 @@ Only the chosen options were built. The others were rejected by reasoning.
 
 The tree of shares exists only from when the cache is full until it is half empty, so an ordinary event does not maintain it.
 
+## Measurements
+All on a shared machine with a load average of 80 to 220, the benchmarks with priority.
+
+| What | Result |
+|---|---|
+| `large-backlog`, 10M lanes, one run | `first_request_ms` 352, of which the provider's resume took 157. New events resumed with a p99 of 481 ms. No violation |
+| `noisy-neighbor --neighbors FAN_OUT`, one run | `quiet_stream_p99_ms` 457, with other changes of this release. Not profiled |
+| One event on one partition without I/O ([source](experiments/OrdinaryEventCost.java)), the best of 12 rounds, three runs each | 24.3 to 24.7 kB allocated without the indexes and the cache, and 25.6 to 26.2 with them. CPU time was 18 to 26 µs and 19 to 29, which the noise does not separate |
+
+So an ordinary event stores nothing more, but is not free: it builds four keys of the index.
+
 ## What failed
 - The simulation's check that the index equals the lanes failed in 4 of the first 150 seeds. Appending to a lane rewrote its tail without the index. That looked harmless, since only `next_offset` changes, but after a restore the value that is read back also has a lost attempt.
 - The check also assumed that a restore only ever moves a head to an earlier phase. A reserved head that is not prepared yet moves back to unsent. So a leader takes a lane's key from stored values only.

@@ -234,9 +234,7 @@ final class CallRunner {
     call.lane().pendingCount++;
     call.lane().group.inFlightCount++;
     String key = record.getObligationRecorded().getIdempotencyKey();
-    boolean looksUpReusedKey =
-        call.kind() == CallKind.CALL_KIND_LOOKUP
-            && record.getObligationRecorded().getKeyReuseCount() > 0;
+    boolean reusesKey = record.getObligationRecorded().getKeyReuseCount() > 0;
     long commitNs = context.getMonotonicNs() - leaseStartNs;
     context.usage().recordCall(call.lane().id.stream());
     context
@@ -250,8 +248,9 @@ final class CallRunner {
                     key,
                     leaseStartNs,
                     commitNs,
-                    looksUpReusedKey
-                        ? RestorePolicy.discountLookupOfCopy(call.obligation(), reply)
+                    reusesKey
+                        ? RestorePolicy.discountDeclineOfCopy(
+                            call.obligation(), call.provider().getContract(), call.kind(), reply)
                         : reply));
   }
 

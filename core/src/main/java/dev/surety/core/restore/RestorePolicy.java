@@ -148,9 +148,19 @@ public record RestorePolicy(int lossyCount, long recoveredAtMs) {
   /**
    * Returns what {@code reply} proves about a copy that has kept its original's key. A decline that
    * a lookup finds can be that of a lost request, while the copy's request can still take effect.
+   * Without keys, that holds for an abort too, and a late acceptance can be of an earlier attempt.
    */
-  public static Evidence discountLookupOfCopy(OpenObligation copy, Evidence reply) {
-    return reply.getKind() == EvidenceKind.EVIDENCE_KIND_DECLINED && !copy.getAccepted()
+  public static Evidence discountDeclineOfCopy(
+      OpenObligation copy, Contract contract, CallKind kind, Evidence reply) {
+    boolean mayFindEarlierDecline =
+        kind == CallKind.CALL_KIND_LOOKUP
+            || (kind == CallKind.CALL_KIND_ABORT && !contract.hasKeyRetentionMs());
+    boolean isOwnDecline =
+        copy.getAccepted()
+            && (contract.hasKeyRetentionMs() || copy.getHistory().getAttemptCount() == 1);
+    return reply.getKind() == EvidenceKind.EVIDENCE_KIND_DECLINED
+            && mayFindEarlierDecline
+            && !isOwnDecline
         ? reply.toBuilder().setKind(EvidenceKind.EVIDENCE_KIND_ABSENT).build()
         : reply;
   }

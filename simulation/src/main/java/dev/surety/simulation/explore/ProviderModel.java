@@ -3,7 +3,6 @@ package dev.surety.simulation.explore;
 import dev.surety.core.effect.Observation;
 import dev.surety.core.effect.ReplyRules;
 import dev.surety.core.restore.RestorePolicy;
-import dev.surety.protocol.CallKind;
 import dev.surety.protocol.Contract;
 import dev.surety.protocol.Evidence;
 import dev.surety.protocol.EvidenceKind;
@@ -151,11 +150,10 @@ final class ProviderModel {
       steps.accept(label, answered);
       return;
     }
+    EvidenceKind kindForCopy =
+        RestorePolicy.discountDeclineOfCopy(open, contract, request.kind(), reply).getKind();
     Evidence received =
-        replies == Replies.OF_COPY && request.kind() == CallKind.CALL_KIND_LOOKUP
-            ? createEvidence(request, RestorePolicy.discountLookupOfCopy(open, reply).getKind())
-                .build()
-            : reply;
+        replies == Replies.OF_COPY ? createEvidence(request, kindForCopy).build() : reply;
     for (Evidence evidence :
         Observations.listResults(
             fixed, observed -> ReplyRules.interpretReply(open, contract, received, observed))) {

@@ -100,9 +100,16 @@ class RestoreMutantTest extends MutantTest {
         new Mutant(
             "LOST_DECLINE_SETTLES_THE_COPY",
             POLICY,
-            "&& !copy.getAccepted()",
+            "&& !isOwnDecline",
             "&& false",
             Detector.runTest("core.RestoreDecisionTest#declineOfALostRequestDoesNotSettleTheCopy")),
+        new Mutant(
+            "EARLIER_DECLINE_SETTLES_A_RETRIED_COPY",
+            POLICY,
+            "copy.getHistory().getAttemptCount() == 1",
+            "true",
+            Detector.runTest(
+                "simulation.ExplorationTest#findsNoViolationForARestoredCopyWithoutKeys")),
         new Mutant(
             "EFFECT_OF_THE_COPY_CORRECTS_THE_DENIAL",
             "core.obligation.OutcomeResolutions",
