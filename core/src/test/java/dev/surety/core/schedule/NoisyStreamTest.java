@@ -17,6 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One stream's slow calls, and failing targets, leave the provider's limits to the others. */
 class NoisyStreamTest extends SchedulingFixture {
@@ -115,6 +116,23 @@ class NoisyStreamTest extends SchedulingFixture {
     assertThat(calls.countCalls(EVIDENCE_KIND_UNKNOWN)).isBetween(150, 400);
     time.runFor(15);
     assertThat(runFor(5).countCalls(EVIDENCE_KIND_UNKNOWN)).isGreaterThan(250);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Their failures in a row open the provider's breaker",
+      withExceptions = AssertionError.class)
+  void targetsThatBeginToFailTogetherDelayNoOtherStreamForLong() {
+    startCluster(3, createProvider(200));
+    lanes.provider = request -> request.target().startsWith("failing") ? SERVER_ERROR : APPLIED;
+    List<Lane> quiet = lanes.addArrivals(10, 30, 3);
+    time.runFor(1);
+    for (int index = 0; index < 300; index++) {
+      lanes.addLane(index % 3, "failing-" + index);
+    }
+    time.runFor(120);
+
+    assertThat(SimulatedLanes.getLatencyQuantile(quiet, 1)).isLessThan(3);
   }
 
   @ParameterizedTest
