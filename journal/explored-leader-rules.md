@@ -23,6 +23,7 @@ The next run found the same with an abort that reports the decline. Without keys
 
 ## Cost
 With 2 attempts and 1 message, the 32 contracts had 3.2M states, and 5.9M with all new replies. So `bin/test` explores those replies with 1 message, and the earlier ones with 2 as before.
+A run of `bin/simulate explore 2 2` with all replies was stopped after 23 of the 32 contracts, with 38.5M states and no violation.
 
 ## Not explored
 The lapse times and the retention clock themselves, withheld obligations, pending replies of a provider without a lookup, and inconclusive replies. The simulation covers them.

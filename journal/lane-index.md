@@ -25,7 +25,8 @@ All on a shared machine with a load average of 80 to 220, the benchmarks with pr
 
 | What | Result |
 |---|---|
-| `large-backlog`, 10M lanes, one run | `first_request_ms` 352, of which the provider's resume took 157. New events resumed with a p99 of 481 ms. No violation |
+| `large-backlog`, 10M lanes, two runs | `first_request_ms` 352 and 511, of which the provider's resume took about 155. New events resumed with a p99 of 481 and 632 ms. No violation |
+| The same on 0.3.0 with 1M lanes (`--streams 5000`), one run | `first_request_ms` 4,387 |
 | `noisy-neighbor --neighbors FAN_OUT`, one run | `quiet_stream_p99_ms` 457, with other changes of this release. Not profiled |
 | One event on one partition without I/O ([source](experiments/OrdinaryEventCost.java)), the best of 12 rounds, three runs each | 24.3 to 24.7 kB allocated without the indexes and the cache, and 25.6 to 26.2 with them. CPU time was 18 to 26 µs and 19 to 29, which the noise does not separate |
 
