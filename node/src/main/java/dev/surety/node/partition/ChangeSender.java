@@ -6,6 +6,8 @@ import dev.surety.protocol.FlushedChanges;
 import dev.surety.protocol.FlushedChangesPart;
 import dev.surety.raft.PeerNetwork;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -15,8 +17,14 @@ import java.util.concurrent.ThreadLocalRandom;
 final class ChangeSender {
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
-  /** Heartbeats share the connection, and on a slow link must not wait behind megabytes. */
+  /** Entries share the connection, and on a slow link must not wait behind megabytes. */
   private static final int MAX_PART_BYTES = 256 << 10;
+
+  /**
+   * A message has one part in flight for each time it has this size. A large one means a high rate
+   * of entries, with which single parts cannot keep up, and so also a fast link.
+   */
+  private static final int MESSAGE_BYTES_PER_PART_IN_FLIGHT = 1 << 20;
 
   private final int partitionIndex;
   private final String nodeId;
@@ -54,7 +62,21 @@ final class ChangeSender {
     return ByteString.copyFrom(new byte[] {(byte) fields.size()}).concat(fields);
   }
 
-  private CompletableFuture<byte[]> sendParts(
+  private CompletableFuture<Void> sendParts(
+      String followerId, long messageId, ByteString message, int offset) {
+    int partCount = Math.max(1, message.size() / MESSAGE_BYTES_PER_PART_IN_FLIGHT);
+    int endOffset = Math.min(message.size(), offset + partCount * MAX_PART_BYTES);
+    List<CompletableFuture<byte[]>> replies = new ArrayList<>();
+    for (int partOffset = offset; partOffset < endOffset; partOffset += MAX_PART_BYTES) {
+      replies.add(sendPart(followerId, messageId, message, partOffset));
+    }
+    var answered = CompletableFuture.allOf(replies.toArray(CompletableFuture[]::new));
+    return endOffset == message.size()
+        ? answered
+        : answered.thenCompose(_ -> sendParts(followerId, messageId, message, endOffset));
+  }
+
+  private CompletableFuture<byte[]> sendPart(
       String followerId, long messageId, ByteString message, int offset) {
     int endOffset = Math.min(message.size(), offset + MAX_PART_BYTES);
     FlushedChangesPart part =
@@ -65,10 +87,7 @@ final class ChangeSender {
             .setMessageSize(message.size())
             .setData(message.substring(offset, endOffset))
             .build();
-    CompletableFuture<byte[]> reply =
-        network.sendRequest(followerId, PeerServices.INSTALL_CHANGES, part.toByteArray(), TIMEOUT);
-    return endOffset == message.size()
-        ? reply
-        : reply.thenCompose(_ -> sendParts(followerId, messageId, message, endOffset));
+    return network.sendRequest(
+        followerId, PeerServices.INSTALL_CHANGES, part.toByteArray(), TIMEOUT);
   }
 }

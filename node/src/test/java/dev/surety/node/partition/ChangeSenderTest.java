@@ -38,6 +38,15 @@ class ChangeSenderTest implements PeerNetwork {
   }
 
   @Test
+  void sendsOnePartAtATimeForEachMebibyte() {
+    FlushedChanges changes = createChanges(1, 6 << 20);
+    sender.sendChanges(changes, VOTER_IDS);
+
+    assertThat(requests).hasSize(6);
+    assertThat(deliverRequests()).containsExactly(changes);
+  }
+
+  @Test
   void sendsOnlyTheIndexesWhileAFollowerIsBusy() {
     sender.sendChanges(createChanges(1), VOTER_IDS);
     sender.sendChanges(createChanges(2), VOTER_IDS);
@@ -65,7 +74,11 @@ class ChangeSenderTest implements PeerNetwork {
   }
 
   private static FlushedChanges createChanges(long index) {
-    byte[] bytes = new byte[1_000_000];
+    return createChanges(index, 1_000_000);
+  }
+
+  private static FlushedChanges createChanges(long index, int byteCount) {
+    byte[] bytes = new byte[byteCount];
     new SplittableRandom(index).nextBytes(bytes);
     return FlushedChanges.newBuilder()
         .setAppliedIndex(index)
