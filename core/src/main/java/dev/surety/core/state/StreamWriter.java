@@ -86,7 +86,7 @@ public final class StreamWriter {
    */
   public boolean addLane(String provider, String target) {
     // The filter is stored, so this hash can never change. Java specifies String.hashCode.
-    long laneBit = 1L << ((31 * provider.hashCode() + target.hashCode()) * 0x9e3779b9 >>> 26);
+    long laneBit = 1L << (((31 * provider.hashCode() + target.hashCode()) * 0x9e3779b9) >>> 26);
     long filter = getHead().getLaneFilter();
     boolean hasNoLane = getOpenObligationCount() == 0;
     if (hasNoLane ? state.isApplying(Rule.LANE_FILTERS) : filter != 0) {
