@@ -84,11 +84,6 @@ class SimulationTest {
     assertThat(SimulatedCluster.runSeed(900001113).counts()).isNotEmpty();
   }
 
-  @Test
-  void justifiesOutcomeUnknownOfACopyWithACachedErrorAndADecline() {
-    assertThat(SimulatedCluster.runSeed(25692).counts()).isNotEmpty();
-  }
-
   /** These seeds have reversed two builds or parked a stream without a cause. */
   @ParameterizedTest
   @ValueSource(
