@@ -24,6 +24,7 @@ A suspect that stays on the leader is in no crash, so it needs no `started` mess
 The cost: parking an event that ends its worker takes 8 or 9 exits instead of 7 or 8. One deploy still restricts nothing: 800 handlers that block for 1 s resumed in 2.3 to 2.6 s after a kill of all four workers.
 
 The crash-loop gate moved to the leader too. Leaders cannot agree on loss counts, but all see the same workers connect and close. So after nine lost generations of one build, the worker's id selects half of its processors, which start late.
+A model tester found that frequent deploys alone triggered that delay, so it now also needs a delivery that was lost twice.
 [The script of that bug](bugs/continuous-crashes-stall-a-healthy-processor.md) passes after 9 exits. A healthy stream of the crashing processor itself is no longer preferred, so it waits until such events stop or are parked.
 
 ## Credit

@@ -248,6 +248,26 @@ class WorkerLossTest extends WorkerTestBase {
         .hasSize(2);
   }
 
+  @Test
+  void frequentDeploysDelayNoProcessor() {
+    fixture.configure(
+        next ->
+            next.addProcessors(
+                PartitionFixture.createProcessor("other", StartPosition.START_POSITION_EARLIEST)));
+    fixture.partition.removeWorker(fixture);
+
+    for (int round = 0; round < 20; round++) {
+      Worker worker = addWorkers(1).getFirst();
+      for (Delivery delivery : takeDeliveries(worker)) {
+        sendResult(worker, delivery, createSuccess(delivery));
+      }
+      appendTogether(List.of("s" + round));
+      assertThat(listDeliveries()).hasSize(2);
+      killWorker(worker);
+      fixture.advanceTime(Duration.ofSeconds(1));
+    }
+  }
+
   private List<Worker> addWorkers(int count) {
     return IntStream.range(0, count)
         .mapToObj(index -> addWorker(createHello("w" + workerCount++)))

@@ -26,6 +26,9 @@ final class CrashLoop {
   private int lossCount;
   private long lastLossNs;
 
+  /** Until then, a delivery that was lost twice shows that the losses are not only deploys. */
+  private long suspectedUntilNs = Long.MIN_VALUE;
+
   /** Workers with a lower connection index were connected at the last counted loss. */
   private long connectionCountAtLoss;
 
@@ -41,10 +44,16 @@ final class CrashLoop {
     }
   }
 
+  void recordRepeatedLoss(long nowNs) {
+    suspectedUntilNs = nowNs + STABLE_TIME_NS;
+  }
+
   /** Returns how long a new worker gets no delivery for {@code build}. */
   long getStartDelayNs(WorkerHello hello, Build build, long nowNs) {
     int excessCount = getLossCount(build, nowNs) - MIN_LOSS_COUNT;
-    return excessCount >= 0 && startsLate(hello, build.definition().getId())
+    return excessCount >= 0
+            && nowNs < suspectedUntilNs
+            && startsLate(hello, build.definition().getId())
         ? FIRST_DELAY_NS << Math.min(MAX_DOUBLING_COUNT, excessCount / LOSSES_PER_DOUBLING)
         : 0;
   }

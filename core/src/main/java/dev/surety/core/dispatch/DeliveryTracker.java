@@ -120,6 +120,9 @@ final class DeliveryTracker {
         hosts.restoreHost(host); // The worker was told to stop, so no event is suspected.
         continue;
       }
+      if (delivery.level != SuspectRange.Level.NONE) {
+        host.queue.workers.crashLoop.recordRepeatedLoss(context.getMonotonicNs());
+      }
       host.suspects.recordLoss(delivery, suspectCount, connectionCount);
       if (delivery.isRunningAlone()) {
         committer.submitWorkerExit(delivery);

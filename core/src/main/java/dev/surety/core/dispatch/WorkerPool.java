@@ -30,8 +30,8 @@ final class WorkerPool {
   }
 
   final List<WorkerSlot> slots = new ArrayList<>();
+  final CrashLoop crashLoop = new CrashLoop();
 
-  private final CrashLoop crashLoop = new CrashLoop();
   private List<WorkerSlot> activeSlots = List.of();
   private Map<Build, List<WorkerSlot>> activeSlotsByBuild = Map.of();
   private @Nullable ProcessorDefinition lastRegistered;
