@@ -388,6 +388,24 @@ class ArchiveRestoreTest {
   }
 
   @Test
+  void marksTheHistoryThatARecoveryEndedIfTheArchiveIsDisabledBeforeTheNext() throws Exception {
+    startArchived("a");
+    cluster.stopAll();
+    cluster.runScript("mv ../archive ../hidden && touch ../archive");
+    cluster.runScript("cp -a a copy && rm -r a && mv copy a");
+    startNodes(new String[] {"a"}, "--restore");
+    callAdmin(AdminClient::disableArchive);
+    cluster.runScript("rm ../archive && mv ../hidden ../archive");
+    cluster.waitUntil("the archive is marked", () -> getMetadata().getUnmarkedArchivesCount() == 0);
+
+    try (Archive archive = Archive.openArchive(url)) {
+      assertThat(archive.isDisabled(1)).isTrue();
+    }
+    callAdmin(admin -> admin.enableArchive(url, null));
+    waitUntilActive();
+  }
+
+  @Test
   void exitsOnAnImageFromBeforeADisableUntilItIsStartedAsARestore() throws Exception {
     startArchived("a");
     cluster.stopAll();

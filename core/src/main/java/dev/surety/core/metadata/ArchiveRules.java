@@ -66,7 +66,8 @@ public final class ArchiveRules {
     if (state.getUnmarkedArchivesCount() == MAX_UNMARKED_COUNT) {
       state.removeUnmarkedArchives(0);
     }
-    state.addUnmarkedArchives(state.getArchive()).clearArchive();
+    ArchiveSettings settings = state.getArchive();
+    state.addUnmarkedArchives(settings.hasEnded() ? settings.getEnded() : settings).clearArchive();
   }
 
   static void advanceArchive(ClusterMetadata.Builder state, AdvanceArchive command) {
@@ -88,7 +89,7 @@ public final class ArchiveRules {
           .setCheckedStartCount(
               Math.max(settings.getCheckedStartCount(), command.getCheckedStartCount()));
     } else if (settings.getHistoryNumber() == 0) {
-      state.getArchiveBuilder().setHistoryNumber(command.getHistoryNumber());
+      state.getArchiveBuilder().setHistoryNumber(command.getHistoryNumber()).clearEnded();
     } else if (command.getStartBarrier()) {
       state.getConfigurationBuilder().getArchiveBuilder().setBarrier(true);
     } else if (settings.getExactFromMs() == 0) {
@@ -103,6 +104,10 @@ public final class ArchiveRules {
   static void endHistory(ClusterMetadata.Builder state) {
     ClusterConfiguration configuration = state.getConfiguration();
     if (state.hasArchive()) {
+      ArchiveSettings ended = state.getArchive();
+      if (ended.getHistoryNumber() > 0) {
+        state.getArchiveBuilder().setEnded(ended);
+      }
       state
           .getArchiveBuilder()
           .setRequestId(
