@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.surety.core.state.StreamKeys;
 import dev.surety.protocol.Delivery;
 import dev.surety.protocol.DeliveryResult;
+import dev.surety.protocol.Isolation;
 import dev.surety.protocol.OperatorRequest;
 import dev.surety.protocol.ParkedEvent;
 import dev.surety.protocol.ProcessorFailure;
@@ -20,7 +21,9 @@ import org.junit.jupiter.api.Test;
 class FailedEventRetryTest extends WorkerTestBase {
   private Predicate<Worker> fails = worker -> true;
   private boolean endangersWorker;
+  private Predicate<Delivery> runsOutOfMemory = delivery -> false;
   private int tryCount;
+  private int exclusiveCount;
 
   @Test
   void parkedStreamsContinueOnceAnOutageHasPassed() {
@@ -82,6 +85,33 @@ class FailedEventRetryTest extends WorkerTestBase {
     runWorkers(Duration.ofSeconds(1));
 
     assertThat(hasFailure("s")).isFalse();
+  }
+
+  @Test
+  void eventThatRunsOutOfMemoryOnlyBesideOthersContinuesAfterAnOutage() {
+    addWorker(createHello("w"));
+    runsOutOfMemory = delivery -> tryCount <= 4;
+    appendTogether(List.of("s"));
+    runWorkers(Duration.ofMinutes(5));
+    assertThat(exclusiveCount).isOne();
+
+    fails = worker -> false;
+    runWorkers(Duration.ofMinutes(2));
+
+    assertThat(hasFailure("s")).isFalse();
+  }
+
+  @Test
+  void eventThatRunsOutOfMemoryAloneIsNotRetried() {
+    addWorker(createHello("w"));
+    runsOutOfMemory = delivery -> true;
+    appendTogether(List.of("s"));
+
+    runWorkers(Duration.ofMinutes(10));
+
+    assertThat(tryCount).isEqualTo(5);
+    assertThat(exclusiveCount).isOne();
+    assertThat(getFailure("s").getEndangersWorker()).isTrue();
   }
 
   @Test
@@ -163,11 +193,18 @@ class FailedEventRetryTest extends WorkerTestBase {
       for (Message message : received) {
         for (Delivery delivery : message.deliveries()) {
           tryCount++;
+          if (delivery.getIsolation() == Isolation.ISOLATION_EXCLUSIVE) {
+            exclusiveCount++;
+            sendStarted(message.worker(), delivery);
+          }
           sendResult(
               message.worker(),
               delivery,
               fails.test(message.worker())
-                  ? DeliveryResult.newBuilder().setError("503").setEndangersWorker(endangersWorker)
+                  ? DeliveryResult.newBuilder()
+                      .setError("503")
+                      .setEndangersWorker(endangersWorker)
+                      .setOutOfMemory(runsOutOfMemory.test(delivery))
                   : createSuccess(delivery));
         }
       }

@@ -35,6 +35,6 @@ final class HeapFailures {
         || task.delivery.getEvents(0).getOffset() != failure.offset()) {
       return null;
     }
-    return task.createResult().setError(failure.error()).setEndangersWorker(true).build();
+    return task.createResult().setError(failure.error()).setOutOfMemory(true).build();
   }
 }

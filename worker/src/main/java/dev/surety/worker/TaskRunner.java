@@ -52,7 +52,7 @@ final class TaskRunner {
         return; // It has timed out.
       }
       if (run.getFailure() instanceof OutOfMemoryError) {
-        result = result.toBuilder().setEndangersWorker(true).build();
+        result = result.toBuilder().setOutOfMemory(true).build();
         heapFailures.recordFailure(task, result);
       }
     }

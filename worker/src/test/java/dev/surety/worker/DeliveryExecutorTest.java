@@ -372,7 +372,7 @@ class DeliveryExecutorTest implements ResultSink {
   @Test
   void heapFailureThatTheNodeMissedAnswersTheRepeatedDeliveryOnce() throws Exception {
     submit(createDelivery("s", 1, "exhaust-heap"));
-    assertThat(results.take().getEndangersWorker()).isTrue();
+    assertThat(results.take()).matches(each -> each.getOutOfMemory() && !each.getEndangersWorker());
     // The node repeats a delivery with a higher loss_count only if it got no result.
     submit(createDelivery("s", 2, "exhaust-heap").setLossCount(1));
 

@@ -63,7 +63,10 @@ class BadProcessorIT {
     JsonNode failure = cluster.getFailure("bad");
     assertThat(failure.path("event_offset").asLong()).isEqualTo(1);
     assertThat(failure.path("error").asText()).contains(expectedError);
-    if (!fault.equals("hang")) { // That depends on which workers have a hung call.
+    if (fault.equals("exhaust-heap")) { // It first has to do that beside no other event.
+      cluster.waitUntil(
+          "the retries to end", () -> !cluster.getFailure("bad").path("auto_retry").asBoolean());
+    } else if (!fault.equals("hang")) { // That depends on which workers have a hung call.
       assertThat(failure.path("auto_retry").asBoolean()).isEqualTo(fault.equals("throw"));
     }
     assertThat(cluster.getJson("bad", "/events").findValuesAsText("type"))

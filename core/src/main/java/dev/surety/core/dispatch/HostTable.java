@@ -155,8 +155,15 @@ final class HostTable {
   }
 
   void submitFailure(Host host, RecordFailure.Builder failure) {
+    submitFailure(host, failure, /* isOutOfMemory= */ false);
+  }
+
+  void submitFailure(Host host, RecordFailure.Builder failure, boolean isOutOfMemory) {
     host.enterState(State.COMMITTING);
-    awaitCommand(host, Command.newBuilder().setRecordFailure(failure), result -> backOffHost(host));
+    awaitCommand(
+        host,
+        Command.newBuilder().setRecordFailure(failure),
+        result -> backOffHost(host, isOutOfMemory));
   }
 
   void parkHost(Host host, Checkpoint checkpoint) {
@@ -255,11 +262,13 @@ final class HostTable {
     }
   }
 
-  private void backOffHost(Host host) {
+  private void backOffHost(Host host, boolean isOutOfMemory) {
     host.queue.parkedHosts.backOffRetry(host, context.getMonotonicNs());
     Checkpoint checkpoint = findCheckpoint(host);
     ProcessorFailure failure =
         checkpoint == null ? ProcessorFailure.getDefaultInstance() : checkpoint.getFailure();
+    host.suspects.setOutOfMemoryCursor(
+        isOutOfMemory && checkpoint != null && failure.getParked() ? checkpoint.getCursor() : -1);
     if (failure.getFailureCount() == 0 || failure.getParked()) {
       resumeHost(host);
     } else {

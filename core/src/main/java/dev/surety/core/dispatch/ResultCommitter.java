@@ -7,7 +7,6 @@ import dev.surety.protocol.Commit;
 import dev.surety.protocol.DeliveryResult;
 import dev.surety.protocol.ErrorCode;
 import dev.surety.protocol.EventOutput;
-import dev.surety.protocol.RecordFailure;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.BiConsumer;
@@ -30,7 +29,7 @@ final class ResultCommitter {
   /** Requires a valid result with a processed event or an error. */
   void commitResult(PendingDelivery delivery, DeliveryResult result) {
     if (result.getProcessedCount() == 0) {
-      submitFailure(delivery, result.getError(), result.getEndangersWorker());
+      submitFailure(delivery, result);
       return;
     }
     Host host = delivery.host;
@@ -49,15 +48,17 @@ final class ResultCommitter {
       host.singleUntilOffset = delivery.range.endOffset();
       hosts.resumeHost(host);
     } else {
-      submitFailure(delivery, error, /* endangersWorker= */ false);
+      submitFailure(delivery, DeliveryResult.newBuilder().setError(error).build());
     }
   }
 
   void submitWorkerExit(PendingDelivery delivery) {
     submitFailure(
         delivery,
-        "The worker exited or stopped responding during this event",
-        /* endangersWorker= */ true);
+        DeliveryResult.newBuilder()
+            .setError("The worker exited or stopped responding during this event")
+            .setEndangersWorker(true)
+            .build());
   }
 
   private void submitCommit(
@@ -82,11 +83,7 @@ final class ResultCommitter {
                     .setEpoch(result.getEpoch())
                     .clearSkippedCount()
                     .build();
-            submitFailure(
-                delivery,
-                HostCommands.createFailure(
-                        condition, delivery.slot.build, newCursor, result.getError())
-                    .setEndangersWorker(result.getEndangersWorker()));
+            submitFailure(delivery, result, condition, newCursor);
           } else {
             hosts.resumeHost(host);
           }
@@ -94,17 +91,19 @@ final class ResultCommitter {
     onCommitSubmitted.accept(host.id.stream(), result.getOutputsList());
   }
 
-  private void submitFailure(PendingDelivery delivery, String error, boolean endangersWorker) {
-    submitFailure(
-        delivery,
-        HostCommands.createFailure(
-                delivery.condition, delivery.slot.build, delivery.getCursorAfter(0), error)
-            .setEndangersWorker(endangersWorker));
+  private void submitFailure(PendingDelivery delivery, DeliveryResult result) {
+    submitFailure(delivery, result, delivery.condition, delivery.getCursorAfter(0));
   }
 
-  private void submitFailure(PendingDelivery delivery, RecordFailure.Builder failure) {
+  private void submitFailure(
+      PendingDelivery delivery, DeliveryResult result, CheckpointCondition condition, long offset) {
     Host host = delivery.host;
     host.failedWorkerWeight = OptionalLong.of(delivery.slot.getWeight(host.id.stream()));
-    hosts.submitFailure(host, failure);
+    boolean exhaustsHeap = result.getOutOfMemory() && delivery.isRunningAlone();
+    hosts.submitFailure(
+        host,
+        HostCommands.createFailure(condition, delivery.slot.build, offset, result.getError())
+            .setEndangersWorker(result.getEndangersWorker() || exhaustsHeap),
+        result.getOutOfMemory());
   }
 }

@@ -45,7 +45,18 @@ final class SuspectRange {
   private int uncountedLossCount;
   private int lossCount;
 
+  /** The cursor of a parked event whose last try ran out of memory, or -1. */
+  private long outOfMemoryCursor = -1;
+
+  /** Only a run beside no other event shows which one has filled the heap. */
+  void setOutOfMemoryCursor(long cursor) {
+    outOfMemoryCursor = cursor;
+  }
+
   Level getLevel(long cursor) {
+    if (cursor == outOfMemoryCursor) {
+      return Level.EXCLUSIVE;
+    }
     return startOffset <= cursor && cursor < endOffset ? level : Level.NONE;
   }
 

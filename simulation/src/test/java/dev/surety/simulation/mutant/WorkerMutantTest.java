@@ -47,6 +47,13 @@ class WorkerMutantTest extends MutantTest {
             Detector.runTest(
                 "core.WorkerLossTest#narrowsDownTheSuspectsAndBlamesOnlyOneThatRanAlone")),
         new Mutant(
+            "ANY_FAILED_ALLOCATION_ENDS_THE_RETRIES",
+            "core.dispatch.ResultCommitter",
+            "result.getOutOfMemory() && delivery.isRunningAlone()",
+            "result.getOutOfMemory()",
+            Detector.runTest(
+                "core.FailedEventRetryTest#eventThatRunsOutOfMemoryOnlyBesideOthersContinuesAfterAnOutage")),
+        new Mutant(
             "EVENT_THAT_ENDS_ITS_WORKER_IS_RETRIED",
             "core.processor.Failures",
             "&& !failure.getEndangersWorker()",
