@@ -77,3 +77,7 @@ One run of `bench overload --seconds 45`, with a load average of 100 and zero vi
 | `/v1/appends` | 33,263 | 1.015 | 2,248 | 1,424,010 | 0, 0 |
 
 Five times the rate is the producers' schedule, and not what arrives. The single producers each wait for their answer, so they were slowed and hardly refused. The batched ones obey `Retry-After`, and sent about twice the rate.
+
+## Deploys
+Without priority on the busy machine, one `deploy-storm` resumed in 4.5 s and one `deploy-production` in 9.5 s, with no refused append. Another `deploy-production` was starved, resumed in 26 s, and counted 3,439 refusals.
+Its report does not separate 429 from 503 and timeouts, so their cause is unknown. A log that takes no command for 2 s still refuses appends during a deploy, as it did in 0.3.0.
