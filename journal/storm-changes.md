@@ -3,6 +3,39 @@
 [The storm is bound by CPU](where-the-time-goes.md), so each change is judged by CPU time. Runs of one build differed by up to 45% between minutes on the same
 32-vCPU virtual machine, so a single run shows only a large effect. Every checked run had zero violations.
 
+## Result
+An otherwise idle machine, the same harness for both builds, in this order. The build also has the changes to the data path, the dispatcher and the scheduler.
+"Eager" adds `-XX:Tier3DelayOn=1000 -XX:Tier4LoadFeedback=1000 -XX:TieredCompileTaskTimeout=60000` to the nodes, so that C2 finishes a burst's queue afterwards.
+
+| `deploy-production` | p99, ms | Slowest, ms | CPU s: nodes | workers |
+|---|---|---|---|---|
+| 0.3.0 | 5,673 | 5,698 | 45.5 | 18.0 |
+| Eager | 3,097 | 3,262 | 24.4 | 9.6 |
+| **Default** | **2,969** | 3,004 | 24.0 | 9.2 |
+| 0.3.0 | 4,863 | 4,901 | 39.3 | 15.8 |
+| Eager | 2,744 | 2,768 | 22.1 | 8.4 |
+| 0.3.0 | 4,745 | 4,794 | 37.8 | 15.7 |
+| Eager | 2,756 | 2,777 | 22.0 | 8.5 |
+| Eager, `--state-change whole` | 3,612 | 3,652 | 29.6 | 9.1 |
+
+The medians' ratio is **0.57, which misses the floor of 0.55**. The eager flags did not beat the default beside them, and were not kept, so the default has only one run.
+0.3.0 was not run with `--state-change whole`. Against its plain runs, which are no more work, that row is 0.74 to 0.76.
+
+### What stands between this and 1 s
+One second allows 12 CPU seconds, which is about what [the minimal cluster](where-the-time-goes.md#the-limit) uses. The default run, until 90% had resumed:
+
+| Threads | CPU s | |
+|---|---|---|
+| Nodes' event loops | 15.3 | An earlier profile was flat. Each stream needs about six point reads, two HTTPS exchanges and three or four commands, each with protobuf builders |
+| Workers' carriers | 4.4 | Half is the codec, without the optimizing compiler |
+| Compilers | 3.8 | The workers are new, and the nodes under a minute old |
+| Peer network, log and stores | 2.7 | |
+| Workers' sockets and start | 2.3 | |
+| Garbage collection | 2.0 | |
+| Idle | 2.4 | |
+
+The first effect comes after 0.8 s. Three fifths of the effects come in the last quarter of the time, so calls still lag behind commits, and such a call needs another read and command.
+
 ## The worker
 [StormDriver](experiments/storm-changes/StormDriver.java) stands in for the nodes, and sends a new worker 17,000 of the storm's deliveries over TLS.
 Medians of seven alternating runs, with 4 visible cores on a machine that was shared with builds.
@@ -51,6 +84,9 @@ themselves, which includes the replay of the log since the last snapshot.
 | Only C1, which bounds what any compiler flag can gain | 8,442 | 78 |
 | Niceness 10 for C2 | 13,570 | 140 |
 | Less inlining, no branch profiles, and [followers that replay 6 s later](experiments/storm-changes/hold-replay.patch) | 10,261 | 103 |
+
+With the cache and the eager flags, one run took 11,219 ms and 121 CPU s. The first append came after 2.9 s instead of 3.6 to 3.8, and the main threads used 3.2 s instead of 5 to 6,
+but the event loops 51. The cache was not measured with the default flags. **The floor of 0.7 times 0.3.0 is missed.**
 
 Three guesses were wrong:
 - I expected a slower C2 to leave the cores to the event loops. But they then stay in profiled code, and took 74 s instead of 45.
