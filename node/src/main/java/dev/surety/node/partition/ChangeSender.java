@@ -6,11 +6,14 @@ import dev.surety.protocol.FlushedChanges;
 import dev.surety.protocol.FlushedChangesPart;
 import dev.surety.raft.PeerNetwork;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 
 /** Sends one partition's flushed changes to its followers, without retries. */
@@ -26,12 +29,15 @@ final class ChangeSender {
    */
   private static final int MESSAGE_BYTES_PER_PART_IN_FLIGHT = 1 << 20;
 
+  /** A follower with more unacknowledged messages is told to apply the entries instead. */
+  private static final int MAX_TRANSFER_COUNT = 2;
+
   private final int partitionIndex;
   private final String nodeId;
   private final PeerNetwork network;
 
-  /** These have not acknowledged the previous changes, so they are told to apply the entries. */
-  private final Set<String> busyFollowerIds = ConcurrentHashMap.newKeySet();
+  /** By follower, the ends of its transfers, oldest first. Belongs to the partition's thread. */
+  private final Map<String, Deque<CompletableFuture<?>>> transfers = new HashMap<>();
 
   ChangeSender(int partitionIndex, String nodeId, PeerNetwork network) {
     this.partitionIndex = partitionIndex;
@@ -47,9 +53,15 @@ final class ChangeSender {
       if (voterId.equals(nodeId)) {
         continue;
       }
-      if (busyFollowerIds.add(voterId)) {
-        sendParts(voterId, messageId, message, 0)
-            .whenComplete((_, _) -> busyFollowerIds.remove(voterId));
+      var pending = transfers.computeIfAbsent(voterId, _ -> new ArrayDeque<>());
+      pending.removeIf(CompletableFuture::isDone);
+      if (pending.size() < MAX_TRANSFER_COUNT) {
+        CompletableFuture<?> previous =
+            pending.isEmpty() ? CompletableFuture.completedFuture(null) : pending.getLast();
+        pending.addLast(
+            previous
+                .thenCompose(_ -> sendParts(voterId, messageId, message, 0))
+                .exceptionally(_ -> null));
       } else {
         sendParts(voterId, messageId, header, 0);
       }

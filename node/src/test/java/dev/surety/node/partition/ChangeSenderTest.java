@@ -47,12 +47,17 @@ class ChangeSenderTest implements PeerNetwork {
   }
 
   @Test
-  void sendsOnlyTheIndexesWhileAFollowerIsBusy() {
+  void sendsOnlyTheIndexesWhileAFollowerHasTwoTransfers() {
     sender.sendChanges(createChanges(1), VOTER_IDS);
     sender.sendChanges(createChanges(2), VOTER_IDS);
+    assertThat(requests).hasSize(1);
+    sender.sendChanges(createChanges(3), VOTER_IDS);
 
     assertThat(deliverRequests())
-        .containsExactly(createChanges(2).toBuilder().clearChanges().build(), createChanges(1));
+        .containsExactly(
+            createChanges(3).toBuilder().clearChanges().build(),
+            createChanges(1),
+            createChanges(2));
   }
 
   @Test
