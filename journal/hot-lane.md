@@ -60,3 +60,18 @@ What is left is one commit: by reading the code, about 1.5 `fdatasync` times on 
 ## Result
 `bench throughput --keys zipf` at `a866b69` gave 3,632, 4,250 and 2,705 events/s, with 312 to 549 s of steal time and other benchmarks on the same disk. The last ran beside the loading of 50M events.
 The earlier median of 2,980 is from another sitting, so only the interleaved runs above show the change's own gain.
+
+## Priority for a lagging lane
+The floor became 1.4 times 0.3.0. [The withdrawn work](withdrawn-features.md) had found that the cycle is long because other partitions' small entries keep the log busy.
+So while a lane lags and its last 16 cycles were dominated by their commits, its entries carry its lag, and every leader on its replicas' nodes spaces other entries by a tenth of that, up to 20 ms.
+
+| Step | Method | 0.3.0 | New |
+|---|---|---|---|
+| Spacing, and [fewer wake-ups](wake-ups.md) | Two clusters side by side on one disk, offered 7,000 events/s. The rate at which the hottest lane would keep up, derived from its backlog | 4,800 | 5,450 |
+| The same, up to 8 ms instead of 20 | Offered 10,000 events/s | | 5,500 with either |
+| The lane's outcome and next attempt get an entry of their own | `throughput --keys zipf --seconds 25`, alone on the machine | 6,630 | 8,527 |
+
+One run each, and the methods differ, so the last step's own gain is only the difference between the ratios 1.14 and 1.29. **The floor is missed.** At those rates the cluster used 6.1 cores against 9.0.
+
+Spacing alone gained far less than the withdrawn work had measured. Each expedited entry still took every queued command of its partition, so that partition was never spaced.
+What is left, by calculation: the partition's other commands hold its loop for a fifth of the time, and a cycle has two hand-offs to the peer thread that a socket for any thread would save.
