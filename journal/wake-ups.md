@@ -33,3 +33,10 @@ Hundredths of a core in 12 s of `bench latency`, by [compare_variants.py](experi
 | 2 | Inline | 50 | 47 | 40 | 162 | 20 |
 
 Inline handling gains 5%, and the deferral about 14%. I had expected the single peer thread to gain as much as either, but it does not show. With 25 ms the sum was 0.82 of 0.3.0, so the wait became 40 ms.
+
+With 40 ms, one pair of `latency --seconds 20` on a shared machine had no violation, and is just at the floor:
+
+| Build | `used_core_count` | Effect p50, ms | Effect p99, ms |
+|---|---|---|---|
+| 0.3.0 | 1.929 | 3.35 | 11.3 |
+| New | 1.536, or 0.80 | 3.08 | 12.4 |
