@@ -60,7 +60,8 @@ final class NodeHealth {
     return isUnready && !isSilent();
   }
 
-  private boolean isSilent() {
+  /** Returns whether a probe is in flight, and the node has answered nothing for a while. */
+  synchronized boolean isSilent() {
     long nowNs = System.nanoTime();
     long silenceNs = Math.min(nowNs - probeStartNs, nowNs - responseNs);
     return probing && silenceNs > SILENCE_TIMEOUT_NS + 2 * minRoundTripNs;

@@ -168,6 +168,11 @@ final class RequestExecution<T> {
       for (int count = 1; count < MAX_UNANSWERED_ATTEMPTS && !nodes.confirmNode(url); count++) {
         url = Objects.requireNonNullElse(selectNode(), url);
       }
+      // Every node seems silent to a slow client, so the first one that answers is the choice.
+      while (nodes.getHealth(url).isSilent() && getElapsedMs() < timeoutMs) {
+        Thread.sleep(CHECK_INTERVAL_MS);
+        url = Objects.requireNonNullElse(selectNode(), url);
+      }
     }
     return url;
   }

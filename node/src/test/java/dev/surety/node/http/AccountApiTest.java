@@ -52,8 +52,12 @@ class AccountApiTest extends NodeTestBase {
             .collect(Collectors.joining());
     String yaml =
         node.configuration.replace("  applied:\n", "  applied:\n    accounts:\n" + accounts);
-    JsonNode provider =
-        api.send("PUT", "/v1/providers", BodyPublishers.ofString(yaml)).json().at("/providers/0");
+    ApiCaller.Reply reply;
+    do {
+      // The reply waits only a few seconds for the partitions, and a client then repeats it.
+      reply = api.send("PUT", "/v1/providers", BodyPublishers.ofString(yaml));
+    } while (reply.status() == 503 && reply.body().contains("have not applied it yet"));
+    JsonNode provider = reply.json().at("/providers/0");
     List<String> names = listNames("limit=10000");
     assertThat(provider.path("account_count").asInt()).isEqualTo(names.size());
     if (names.size() > 1000) {

@@ -111,8 +111,10 @@ class ClientHedgingTest {
     }
   }
 
-  @Test
-  void sendsADecisionOnlyToANodeThatAnswers() throws Exception {
+  @ParameterizedTest
+  @ValueSource(longs = {0, 600})
+  void sendsADecisionOnlyToANodeThatAnswers(long probeDelayMs) throws Exception {
+    second.probeDelayMs = probeDelayMs;
     first.silent = true;
     try (SuretyClient client = createClient(first.getUrl(), second.getUrl())) {
       var result =

@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.LockSupport;
 
 /** A node whose requests a test of the Java client answers one by one. */
 final class MockNode implements AutoCloseable {
@@ -35,6 +36,7 @@ final class MockNode implements AutoCloseable {
   final HttpServer server;
   volatile boolean silent;
   volatile int readinessStatus = 200;
+  volatile long probeDelayMs;
 
   /** If positive, a request for the leaders is answered at once, with this many unknown ones. */
   volatile int partitionCount;
@@ -56,6 +58,7 @@ final class MockNode implements AutoCloseable {
           } else if (!path.equals("/health/ready")) {
             calls.add(call);
           } else if (!silent) {
+            LockSupport.parkNanos(probeDelayMs * 1_000_000);
             if (timeMs > 0) {
               exchange.getResponseHeaders().add("surety-time", Long.toString(timeMs));
             }

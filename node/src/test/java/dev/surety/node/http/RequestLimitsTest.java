@@ -201,8 +201,12 @@ class RequestLimitsTest extends NodeTestBase {
   }
 
   @Test
-  void keepsNoKeyOfAParsedDocument() throws Exception {
-    assertThat(readKey()).isEqualTo(readKey()).isNotSameAs(readKey());
+  void keepsNoKeyBeyond32KibOfParsedDocuments() throws Exception {
+    String first = readKey();
+    for (int parsedBytes = 0; parsedBytes < 32 << 10; parsedBytes += "{\"key\":1}".length()) {
+      readKey();
+    }
+    assertThat(readKey()).isEqualTo(first).isNotSameAs(first);
   }
 
   @Test
