@@ -420,6 +420,33 @@ class LaneCacheTest {
     assertThat(responses).singleElement().matches(response -> !response.hasError());
   }
 
+  /** The jobs may be aborted only from 90 s on, and an abort after 105 s proves nothing. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void abortsUncachedJobsBeforeTheProviderForgetsThem(boolean changesLeader) {
+    PartitionFixture small = createSmallFixture(Contract.newBuilder().setAbort(true).build(), 8);
+    small.provider =
+        call ->
+            call.kind() == CallKind.CALL_KIND_SEND
+                ? EvidenceKind.EVIDENCE_KIND_PENDING
+                : EvidenceKind.EVIDENCE_KIND_ABORTED;
+    IntStream.range(0, 40).forEach(index -> recordLanes(small, "s" + index, "a", "t", 1));
+    small.advanceTime(Duration.ofSeconds(50));
+    // These jobs are not due until after the others' retention, and come first in the index.
+    IntStream.range(0, 16).forEach(index -> recordLanes(small, "n" + index, "a", "t", 1));
+    assertThat(small.calls).hasSize(56);
+
+    for (int second = 50; second < 110; second++) {
+      small.advanceTime(Duration.ofSeconds(1));
+      if (changesLeader) {
+        small.changeLeader();
+      }
+    }
+
+    assertThat(small.calls).filteredOn(call -> call.kind() == CallKind.CALL_KIND_ABORT).hasSize(40);
+    assertThat(getCounts(small).getFailedCount()).isEqualTo(40);
+  }
+
   private static PartitionFixture createSmallFixture() {
     return createSmallFixture(EffectTestBase.KEYS_AND_LOOKUP);
   }

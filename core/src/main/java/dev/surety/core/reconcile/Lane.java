@@ -153,6 +153,11 @@ final class Lane {
         && isEvictable();
   }
 
+  /** Whether the lane can be evicted, and has no call due. */
+  boolean isSleeping() {
+    return wake != null && mark == null && isEvictable();
+  }
+
   boolean isUnanswered() {
     return unanswered;
   }

@@ -41,7 +41,9 @@ final class LaneCache {
     NONE,
     EXPIRED,
     /** For a head that a command has just changed, which is any lane unless its stream has many. */
-    ANY
+    ANY,
+    /** For a doubt that cannot wait: a lane of any share that only waits for its timer. */
+    SLEEPING
   }
 
   final CallAdmission admission;
@@ -243,6 +245,10 @@ final class LaneCache {
           share.getLevel() == Level.STREAM || share.hasLargeStream(head, tolerance)
               ? null
               : share.findLane(Lane::isEvictable);
+      case SLEEPING -> {
+        Lane own = share.findLane(Lane::isSleeping);
+        yield own != null ? own : getShares().findLane(Lane::isSleeping);
+      }
     };
   }
 

@@ -35,6 +35,7 @@ final class LaneLoader {
 
   private final LeaderContext context;
   private final LaneCache lanes;
+  private final RetentionScanner retentionScanner;
   private final IndexCursor root = IndexCursor.createRoot();
   private int rescanNumber;
   private boolean isRoundScheduled;
@@ -44,6 +45,7 @@ final class LaneLoader {
   LaneLoader(LeaderContext context, LaneCache lanes) {
     this.context = context;
     this.lanes = lanes;
+    retentionScanner = new RetentionScanner(context, lanes);
   }
 
   /** Whether the new leader has loaded the due lanes, or as many as the cache holds. */
@@ -116,6 +118,9 @@ final class LaneLoader {
     if (!isRecovered) {
       recoveryReadCount += context.state().getBaseReadCount() - readCountBefore;
       isRecovered = pageCount < ROUND_PAGE_COUNT;
+    }
+    if (blockedCount > 0) {
+      retentionScanner.startDuePasses();
     }
     isRoundScheduled = false;
     if (hasWork) {

@@ -51,6 +51,12 @@ class IndexMutantTest extends MutantTest {
             "",
             Detector.runTest("core.LaneCacheTest#sendsEveryLaneOnceWithoutARescan")),
         new Mutant(
+            "UNCACHED_DOUBT_OUTLASTS_THE_RETENTION",
+            "core.reconcile.LaneLoader",
+            "retentionScanner.startDuePasses();",
+            "",
+            Detector.runTest("core.LaneCacheTest#abortsUncachedJobsBeforeTheProviderForgetsThem")),
+        new Mutant(
             "EVICT_DURING_RESOLUTION",
             "core.reconcile.Lane",
             "!progress.awaitsDenial &&",
