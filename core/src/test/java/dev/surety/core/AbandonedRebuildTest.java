@@ -1,8 +1,13 @@
 package dev.surety.core;
 
+import static dev.surety.protocol.BulkAction.BULK_ACTION_RERUN;
 import static dev.surety.protocol.FailureReason.FAILURE_REASON_HIGHER_STATE_VERSION;
+import static dev.surety.protocol.FailureReason.FAILURE_REASON_UNFINISHED_REBUILD;
+import static dev.surety.protocol.StateChange.STATE_CHANGE_UNDECLARED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class AbandonedRebuildTest extends BuildTestBase {
@@ -23,6 +28,29 @@ class AbandonedRebuildTest extends BuildTestBase {
     runWorkers();
 
     deployWorker(new Worker(3, 1, 3, createCounter(3)));
+    processEvents("usage4");
+
+    assertStreamIsProcessed();
+  }
+
+  @Test
+  void reproducedStateParksNoBuildAfterARetryForAnotherBuildThatNeverBegan() {
+    Worker first = deployWorker(new Worker(1, 0, 1, createCounter(1)));
+    deployWorker(new Worker(1, 0, 2, createCounter(1)));
+    processEvents("usage1", "usage2", "usage3");
+    deployWorker(first);
+    runAction(BULK_ACTION_RERUN);
+    fixture.advanceTime(Duration.ofSeconds(1));
+    first.answerDelivery();
+    Worker undeclared =
+        deployWorker(new Worker(1, 0, 3, List.of()).declareStateChange(STATE_CHANGE_UNDECLARED));
+    assertStreamIsParked(FAILURE_REASON_UNFINISHED_REBUILD);
+    disconnectWorker(undeclared);
+    assertThat(decideFailure(/* skips= */ false)).isEmpty();
+    deployWorker(first);
+    assertStreamIsProcessed();
+
+    deployWorker(new Worker(1, 0, 4, List.of()));
     processEvents("usage4");
 
     assertStreamIsProcessed();

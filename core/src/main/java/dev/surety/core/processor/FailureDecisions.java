@@ -121,9 +121,10 @@ public final class FailureDecisions {
     if (failure.getReason() == FailureReason.FAILURE_REASON_UNFINISHED_REBUILD
         && !StateRebuilds.isOnlyRequested(previous)) {
       // No state is left to keep, so the build takes the rebuild over without a declaration.
-      result
-          .setRebuildingBuildId(failure.getFailedBuildIdsList().getLast())
-          .clearRerunStateDifference();
+      result.setRebuildingBuildId(failure.getFailedBuildIdsList().getLast());
+      if (previous.getRebuildingBuildId() == 0 || previous.getRebuiltByBuildId() == 0) {
+        result.clearRerunStateDifference(); // No field records the build that it is about.
+      }
     }
   }
 

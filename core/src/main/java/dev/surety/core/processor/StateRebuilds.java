@@ -58,7 +58,7 @@ public final class StateRebuilds {
       Supplier<List<StateEntry>> removedEntries) {
     keepState(result);
     assignRebuild(state, previous, result, command.getProcessorVersion(), command.getBuildId());
-    if (previous.getRebuildingBuildId() != command.getBuildId()) {
+    if (getLastRebuilderId(previous) != command.getBuildId()) {
       if (result.hasRebuildAtVersion() && isComparable(state, previous)) {
         result.setRerunStateDifference(previous.getRerunStateDifference());
       } else {
@@ -153,6 +153,16 @@ public final class StateRebuilds {
           .clearRebuildAtBuildNumber()
           .setRebuiltByBuildId(buildId);
     }
+  }
+
+  /**
+   * Returns the build whose unfinished rebuild {@code rerun_state_difference} is about, or 0. A
+   * retry may have given {@code rebuilding_build_id} to another, which has not begun.
+   */
+  private static long getLastRebuilderId(Checkpoint checkpoint) {
+    return checkpoint.getRebuildingBuildId() != 0 && checkpoint.getRebuiltByBuildId() != 0
+        ? checkpoint.getRebuiltByBuildId()
+        : checkpoint.getRebuildingBuildId();
   }
 
   /** Whether a rebuild that reproduces this state has discarded nothing. */
