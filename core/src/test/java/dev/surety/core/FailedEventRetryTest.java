@@ -186,6 +186,24 @@ class FailedEventRetryTest extends WorkerTestBase {
     assertThat(usedWorkers).hasSize(4);
   }
 
+  /** For this stream, the weight of "healthy" is below that of "faulty" by 1/100,000 of all. */
+  @Test
+  void shortTermsRetryOnEveryWorkerHoweverCloseTheirWeightsAre() {
+    Worker faulty = addWorker(createHello("faulty"));
+    addWorker(createHello("healthy"));
+    appendTogether(List.of("s69046"));
+    runWorkers(Duration.ofSeconds(3));
+    assertThat(getFailure("s69046").getParked()).isTrue();
+    fails = faulty::equals;
+
+    for (int count = 0; count < 30; count++) {
+      fixture.changeLeader();
+      runWorkers(Duration.ofSeconds(1));
+    }
+
+    assertThat(hasFailure("s69046")).isFalse();
+  }
+
   private void runWorkers(Duration duration) {
     for (long timeMs = 0; timeMs < duration.toMillis(); timeMs += 50) {
       List<Message> received = List.copyOf(messages);

@@ -7,6 +7,7 @@ import dev.surety.protocol.Delivery;
 import dev.surety.protocol.DeliveryResult;
 import dev.surety.protocol.StartPosition;
 import dev.surety.protocol.StateEntry;
+import dev.surety.protocol.WorkerHello;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -185,6 +186,33 @@ class WorkerCreditTest extends WorkerTestBase {
 
     assertThat(takeDeliveries(worker))
         .noneMatch(Delivery::getBackground)
+        .map(Delivery::getStream)
+        .containsExactlyInAnyOrderElementsOf(liveStreams);
+  }
+
+  @Test
+  void newEventPrecedesTheRebuildsThatWereDeferredWithIt() {
+    fixture.partition.addWorker(fixture);
+    appendTogether(listStreams(2000));
+    fixture.workerResponds = false;
+    fixture.configure(
+        next ->
+            next.setProcessors(
+                0, next.getProcessors(0).toBuilder().setVersion(3).setStateVersion(2)));
+    fixture.partition.drainWorker(fixture);
+    fixture.partition.removeWorker(fixture);
+    WorkerHello.Builder standby = createHello("standby");
+    standby.getProcessorsBuilder(0).setVersion(2);
+    addWorker(standby);
+    fixture.advanceTime(Duration.ofSeconds(5));
+    List<String> liveStreams = List.of("s0", "s999", "s1999");
+    appendTogether(liveStreams);
+    assertThat(messages).isEmpty();
+
+    Worker worker = addWorker(createHello("w"));
+
+    assertThat(takeDeliveries(worker))
+        .filteredOn(delivery -> !delivery.getBackground())
         .map(Delivery::getStream)
         .containsExactlyInAnyOrderElementsOf(liveStreams);
   }

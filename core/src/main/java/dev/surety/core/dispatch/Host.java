@@ -30,6 +30,11 @@ final class Host {
     PAUSED,
     PARKED;
 
+    /** Whether the host is in its {@link ProcessorQueue}, and waits for a turn or a worker. */
+    boolean isQueued() {
+      return this == READY || this == WAITING || this == DEFERRED;
+    }
+
     /** Whether the host uses the leader or the log, which no worker's credit bounds. */
     boolean occupiesLeader() {
       return this == LOADING || this == MERGING || this == COMMITTING;

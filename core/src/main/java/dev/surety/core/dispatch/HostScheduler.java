@@ -133,7 +133,7 @@ final class HostScheduler {
     } else if (hosts.shouldPause(host)) {
       queue.removeHost(host).enterState(State.PAUSED);
       host.stateLoad = null; // No permit covers it any longer.
-    } else {
+    } else if (!hosts.tryPromoteHost(host, checkpoint)) { // A handover adds events without a mark.
       return checkpoint;
     }
     return null;

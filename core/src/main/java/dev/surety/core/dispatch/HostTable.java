@@ -169,10 +169,6 @@ final class HostTable {
   void parkHost(Host host, Checkpoint checkpoint) {
     ProcessorFailure failure = checkpoint.getFailure();
     boolean allowsRetries = failure.getParked() && Failures.allowsRetries(failure);
-    if (allowsRetries && host.failedWorkerWeight.isEmpty()) {
-      // An earlier leader saw the failure. Each new one must not begin with the same worker.
-      host.failedWorkerWeight = OptionalLong.of(context.ports().random().nextLong());
-    }
     long ageMs = context.getWallMs() - failure.getTimeMs();
     if (!host.queue.parkedHosts.tryAddHost(host, allowsRetries, ageMs, context.getMonotonicNs())) {
       removeHost(host);
@@ -195,6 +191,10 @@ final class HostTable {
 
   void startDueRetries(ProcessorQueue queue, long nowNs) {
     for (Host host; (host = queue.parkedHosts.startNextRetry(nowNs)) != null; ) {
+      if (host.failedWorkerWeight.isEmpty()) {
+        // An earlier leader saw the failure. Each new one must not begin with the same worker.
+        host.failedWorkerWeight = queue.workers.drawWeight(host, context.ports().random());
+      }
       resumeHost(host);
     }
   }
@@ -216,6 +216,18 @@ final class HostTable {
     }
   }
 
+  /**
+   * Takes a host in any state. If it is queued as a background host and has a new event, queues it
+   * as a live one and returns true.
+   */
+  boolean tryPromoteHost(Host host, Checkpoint checkpoint) {
+    if (!host.background || !host.getState().isQueued() || isBackground(checkpoint)) {
+      return false;
+    }
+    enqueueHost(host.queue.removeHost(host), checkpoint, /* keepsTurn= */ false);
+    return true;
+  }
+
   /** Whether the checkpoint is behind only because its state has to be rebuilt. */
   private static boolean isBackground(Checkpoint checkpoint) {
     return checkpoint.getPendingEnd()
@@ -223,9 +235,8 @@ final class HostTable {
   }
 
   private void reviewHost(Host host, Checkpoint checkpoint) {
-    if (host.getState() == State.READY && host.background && !isBackground(checkpoint)) {
-      enqueueHost(host.queue.removeHost(host), checkpoint, /* keepsTurn= */ false);
-    } else if (host.getState() == State.PARKED
+    if (!tryPromoteHost(host, checkpoint)
+        && host.getState() == State.PARKED
         && (!checkpoint.getFailure().getParked() || state.needsRebuild(checkpoint))) {
       unparkHost(host.id);
     }

@@ -2,11 +2,9 @@ package dev.surety.core.dispatch;
 
 import dev.surety.core.dispatch.Host.State;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.SequencedCollection;
 import java.util.SequencedSet;
@@ -36,8 +34,8 @@ final class ProcessorQueue {
 
   private final Deque<Host> liveHosts = new ArrayDeque<>();
   private final SequencedSet<Host> backgroundHosts = new LinkedHashSet<>();
-  private final List<Host> deferredHosts = new ArrayList<>();
-  private final Map<WorkerPool.Candidates, Deque<Host>> waitingHosts = new LinkedHashMap<>();
+  private final SequencedSet<Host> deferredHosts = new LinkedHashSet<>();
+  private final Map<WorkerPool.Candidates, SequencedSet<Host>> waitingHosts = new LinkedHashMap<>();
 
   /** Counts the ready, waiting and deferred hosts. */
   private final HostBudget.Share share;
@@ -69,20 +67,27 @@ final class ProcessorQueue {
 
   void addWaitingHost(Host host, WorkerPool.Candidates candidates) {
     addHost(host, State.WAITING);
-    waitingHosts.computeIfAbsent(candidates, unused -> new ArrayDeque<>()).addLast(host);
+    waitingHosts.computeIfAbsent(candidates, unused -> new LinkedHashSet<>()).addLast(host);
   }
 
-  /** Takes a ready host, which is the next one or a background one. Returns it, unassigned. */
+  /** Takes the next ready host, or any queued background host. Returns it, unassigned. */
   Host removeHost(Host host) {
-    getReadyHosts(host).remove(host);
-    return leaveState(host, State.READY);
+    State state = host.getState();
+    switch (state) {
+      case READY -> getReadyHosts(host).remove(host);
+      case DEFERRED -> deferredHosts.remove(host);
+      case WAITING ->
+          waitingHosts.values().removeIf(hosts -> hosts.remove(host) && hosts.isEmpty());
+      default -> throw new IllegalArgumentException("host: expected queued, actual " + state);
+    }
+    return leaveState(host, state);
   }
 
   /** Makes the deferred and waiting hosts ready, because the workers have changed. */
   void releaseHeldHosts() {
     deferredHosts.forEach(host -> addLastHost(leaveState(host, State.DEFERRED)));
     deferredHosts.clear();
-    for (Deque<Host> hosts : waitingHosts.values()) {
+    for (SequencedSet<Host> hosts : waitingHosts.values()) {
       hosts.reversed().forEach(host -> addFirstHost(leaveState(host, State.WAITING)));
     }
     waitingHosts.clear();
@@ -91,7 +96,7 @@ final class ProcessorQueue {
   /** Returns the live hosts that wait for a worker, those that have waited longest first. */
   Stream<Host> streamLiveHosts() {
     return Stream.concat(
-        waitingHosts.values().stream().map(Deque::getFirst).filter(host -> !host.background),
+        waitingHosts.values().stream().map(SequencedSet::getFirst).filter(host -> !host.background),
         liveHosts.stream());
   }
 
@@ -111,7 +116,7 @@ final class ProcessorQueue {
   private void releaseWaitingHost() {
     for (var entries = waitingHosts.entrySet().iterator(); entries.hasNext(); ) {
       var entry = entries.next();
-      Deque<Host> hosts = entry.getValue();
+      SequencedSet<Host> hosts = entry.getValue();
       if (entry.getKey().chooseSlot(hosts.getFirst()) != null
           && (liveHosts.isEmpty() || !entry.getKey().background())) {
         addFirstHost(leaveState(hosts.removeFirst(), State.WAITING));

@@ -11,7 +11,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
+import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -168,6 +170,15 @@ final class WorkerPool {
               .orElse(candidates);
     }
     return new Candidates(candidates, maxSuspectCount, host.background);
+  }
+
+  /**
+   * Returns the weight of a random active worker. After a random number instead, a worker whose
+   * weight is just below another's would almost never be next.
+   */
+  OptionalLong drawWeight(Host host, RandomGenerator random) {
+    return OptionalLong.of(
+        activeSlots.get(random.nextInt(activeSlots.size())).getWeight(host.id.stream()));
   }
 
   private static @Nullable WorkerSlot chooseSlot(

@@ -29,8 +29,8 @@ class WorkerMutantTest extends MutantTest {
         new Mutant(
             "NEW_EVENT_IS_BACKGROUND_WORK",
             "core.dispatch.HostTable",
-            "host.background = isBackground(checkpoint);",
-            "host.background = true;",
+            "Math.max(checkpoint.getCursor(), checkpoint.getRebuildUntilOffset())",
+            "Long.MAX_VALUE",
             Detector.simulate("new event is background work")),
         new Mutant(
             "UNFINISHED_REBUILD_COUNTS_AS_A_WRITER",
