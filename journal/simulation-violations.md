@@ -35,3 +35,24 @@ The six mutants that rely on `unjustified outcome` are still detected.
 ## Seed 551: a checker that demanded the impossible
 A keyless job was pending, and its sender's clock was 45 s behind. To the next leader the send was 57 s old, against a `lookup_retention` of 20 s, so `aborted` proved nothing and the outcome was `outcome_unknown`.
 The checker forbade that outcome for every long job, although it allowed the abort. It now allows it after an abort that only the clocks' error puts past the retention.
+
+## After the rewrite of the dispatcher and the lane cache
+Fresh seeds found four defects of the product. Each was traced on the commit that had it, and has a direct test that fails without its fix.
+
+| Seeds | Violation | Cause | Fix |
+|---|---|---|---|
+| 800008165, 800009795 and six more of 2,000 on `d63f0402` | Unjustified `outcome_unknown` | A doubt was outside the full lane cache when its abort became due | `RetentionScanner` |
+| 20244, 2001387, 800008044, 800009277 | New event is background work | A host was classified when it was queued. A mark corrected only a ready host, not a deferred or waiting one, and a handover adds events without a mark | Marks promote every queued host, and the scheduler checks again before its turn |
+| 2001850 | Work never settled | A new leader retried a parked event on the worker whose weight follows a random number. The healthy worker's weight was 8 millionths of the range below the broken one's, so 3,478 short terms all chose the broken one | It draws a worker, not a number |
+| 800008629 | Needless park | A retry gave an unfinished rebuild to another build, and dropped the comparison with the old state. The first build then restarted it and reproduced that state | The comparison stays until another build really begins |
+
+### Doubts outside the cache
+All eight seeds have a cache of 4 to 8 lanes. A keyless job that the provider has acknowledged may be aborted only in the last eighth of the usable retention, and until then its lane only waits.
+In seed 800009795 the lane was evicted after 352 s and loaded again at 514 s, and its abort was due from 358 s to 408 s. In seed 800008165 each term lasted a second, so no cached lane ever reached the 60 s after which it can be replaced.
+Production needs more doubts than a partition caches, at least 8,192 with the default memory. The outcome was never wrong, but could have been proved.
+
+| Option | Result |
+|---|---|
+| Replace waiting doubts sooner | By reading: no help in short terms, and each load costs a timer and a write |
+| Keep a timer for each evicted doubt | By reading: unbounded memory, and a new leader has none |
+| **While the cache refuses lanes, scan the started heads, and load those whose retention is ending** | The eight seeds pass. A pass reads two more keys for each uncached head, 128 heads at a time |

@@ -361,7 +361,7 @@ final class SimulatedProvider {
     if (isAbortNeededForProof(call, operation)) {
       cluster.checker.recordUnrequestedAbort(call);
     }
-    if (isRetentionEndedByClocks(call)) {
+    if (isRetentionEndedByClocks(call) && operation.state != EvidenceKind.EVIDENCE_KIND_APPLIED) {
       cluster.checker.recordUntraceableAbort(call);
     }
     if (isForgotten(call, operation)) {
