@@ -2,6 +2,7 @@ package dev.surety.core;
 
 import static dev.surety.protocol.BulkAction.BULK_ACTION_RERUN;
 import static dev.surety.protocol.FailureReason.FAILURE_REASON_HIGHER_STATE_VERSION;
+import static dev.surety.protocol.FailureReason.FAILURE_REASON_STATE_REBUILT;
 import static dev.surety.protocol.FailureReason.FAILURE_REASON_UNFINISHED_REBUILD;
 import static dev.surety.protocol.StateChange.STATE_CHANGE_UNDECLARED;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -54,5 +55,23 @@ class AbandonedRebuildTest extends BuildTestBase {
     processEvents("usage4");
 
     assertStreamIsProcessed();
+  }
+
+  /** The registration could end the cause of the park. */
+  @Test
+  void versionThatConnectsBeforeItsRegistrationParksOnlyAfterIt() {
+    Worker first = deployWorker(new Worker(1, 0, 1, createCounter(1)));
+    deployWorker(new Worker(1, 0, 2, createCounter(2)));
+    processEvents("usage1");
+    rerunEvents(deployWorker(first));
+    Worker next = connectWorker(new Worker(2, 0, 3, List.of()));
+
+    processEvents("usage2");
+    assertThat(getCheckpoint().hasFailure()).isFalse();
+    assertThat(next.answeredDeliveries).isEmpty();
+
+    registerDefinition(next.definition);
+    runWorkers();
+    assertStreamIsParked(FAILURE_REASON_STATE_REBUILT);
   }
 }

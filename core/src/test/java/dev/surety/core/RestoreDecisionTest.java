@@ -9,6 +9,7 @@ import static dev.surety.protocol.BulkAction.BULK_ACTION_RESOLVE;
 import static dev.surety.protocol.BulkAction.BULK_ACTION_RESUBMIT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.surety.core.port.ProviderCall;
 import dev.surety.core.record.RecordEvents;
 import dev.surety.protocol.BulkRequest;
 import dev.surety.protocol.CallKind;
@@ -95,6 +96,30 @@ class RestoreDecisionTest extends RestoreTestBase {
     resumeProvider();
 
     assertThat(listCauses()).containsExactly(Cause.CAUSE_OUTCOME_UNKNOWN, Cause.CAUSE_NONE);
+  }
+
+  /** Each send replays an error, and the decline can be that of the original's lost request. */
+  @Test
+  void copyWithACachedErrorAndADeclineEndsAsOutcomeUnknown() {
+    startHistory(KEYS_ONLY.toBuilder().setLookupLagMs(0).setCachesErrors(true).build());
+    withholdEvents("order1");
+    denyObligation(FIRST);
+    fixture.provider =
+        call ->
+            call.kind() == CallKind.CALL_KIND_LOOKUP
+                ? EvidenceKind.EVIDENCE_KIND_DECLINED
+                : EvidenceKind.EVIDENCE_KIND_UNKNOWN;
+    fixture.calls.clear();
+
+    resubmitObligation(FIRST);
+    resumeProvider();
+    fixture.advanceTime(Duration.ofMinutes(5));
+
+    assertThat(fixture.calls)
+        .map(ProviderCall::kind)
+        .containsSubsequence(CallKind.CALL_KIND_SEND, CallKind.CALL_KIND_LOOKUP);
+    assertThat(listCauses())
+        .containsExactly(Cause.CAUSE_OUTCOME_UNKNOWN, Cause.CAUSE_OUTCOME_UNKNOWN);
   }
 
   /** A deposed leader's lookup of the original reaches the provider late. */

@@ -69,6 +69,13 @@ class BuildMutantTest extends MutantTest {
             ": true);",
             Detector.simulate("rebuild mixes two builds")),
         new Mutant(
+            "UNREGISTERED_VERSION_PARKS",
+            "core.dispatch.HostPlanner",
+            "version > registeredVersion && plan.step() == Step.PARK",
+            "false",
+            Detector.runTest(
+                "core.AbandonedRebuildTest#versionThatConnectsBeforeItsRegistrationParksOnlyAfterIt")),
+        new Mutant(
             "TWO_BUILDS_RESTART_EACH_OTHER",
             "core.dispatch.HostPlanner",
             "build.id() == checkpoint.getRebuildingBuildId()",
