@@ -30,6 +30,7 @@ It changes, pauses and removes 18 of 3,018 accounts throughout, and 6% of the mo
 | Images of 0.3.0 after a reboot, then `--restore` | Providers are paused, no call, enable is refused. All 10,000 are withheld |
 | Backlogs through `--restore`, a forced recovery and a restore on one node | Passes |
 | `surety chaos --seed 77101 --rate 150 --duration 150s` | 18,100 obligations, no violation |
+| The same with seed 77102, the vendor mocks and every fault of the archive, at 100/s for 120 s | 7,846 obligations, no violation |
 
 No run showed a repeated or reordered effect, a request with wrong settings, or a repeated event.
 
