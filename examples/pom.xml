@@ -28,7 +28,8 @@
   <build>
     <plugins>
       <plugin>
-        <!-- The order example follows every outcome, so it has a jar of its own. -->
+        <!-- The order example follows every outcome, so it has a jar of its own. So has each
+             version of the conformance processor. -->
         <artifactId>maven-jar-plugin</artifactId>
         <executions>
           <execution>
@@ -36,6 +37,7 @@
             <configuration>
               <excludes>
                 <exclude>dev/surety/examples/order/**</exclude>
+                <exclude>dev/surety/examples/conformance/**</exclude>
               </excludes>
             </configuration>
           </execution>
@@ -48,6 +50,32 @@
               <classifier>order</classifier>
               <includes>
                 <include>dev/surety/examples/order/**</include>
+              </includes>
+            </configuration>
+          </execution>
+          <execution>
+            <id>conformance-1-jar</id>
+            <goals>
+              <goal>jar</goal>
+            </goals>
+            <configuration>
+              <classifier>conformance-1</classifier>
+              <includes>
+                <include>dev/surety/examples/conformance/ConformanceProcessor*</include>
+                <include>dev/surety/examples/conformance/ConformanceVersion1.class</include>
+              </includes>
+            </configuration>
+          </execution>
+          <execution>
+            <id>conformance-2-jar</id>
+            <goals>
+              <goal>jar</goal>
+            </goals>
+            <configuration>
+              <classifier>conformance-2</classifier>
+              <includes>
+                <include>dev/surety/examples/conformance/ConformanceProcessor*</include>
+                <include>dev/surety/examples/conformance/ConformanceVersion2.class</include>
               </includes>
             </configuration>
           </execution>

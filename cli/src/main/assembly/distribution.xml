@@ -15,7 +15,24 @@
       <directory>src/main/distribution/deploy</directory>
       <outputDirectory>deploy</outputDirectory>
     </fileSet>
+    <fileSet>
+      <directory>src/main/distribution/examples</directory>
+      <outputDirectory>examples</outputDirectory>
+      <fileMode>0755</fileMode>
+    </fileSet>
   </fileSets>
+  <files>
+    <file>
+      <source>../examples/target/surety-examples-${project.version}-conformance-1.jar</source>
+      <outputDirectory>examples/conformance</outputDirectory>
+      <destName>version-1.jar</destName>
+    </file>
+    <file>
+      <source>../examples/target/surety-examples-${project.version}-conformance-2.jar</source>
+      <outputDirectory>examples/conformance</outputDirectory>
+      <destName>version-2.jar</destName>
+    </file>
+  </files>
   <dependencySets>
     <dependencySet>
       <outputDirectory>lib</outputDirectory>

@@ -17,6 +17,7 @@ import dev.surety.cli.operator.TailCommand;
 import dev.surety.cli.operator.TokensCommand;
 import dev.surety.harness.bench.BenchCommand;
 import dev.surety.harness.chaos.ChaosCommand;
+import dev.surety.harness.conformance.WorkerConformanceCommand;
 import dev.surety.harness.demo.DemoCommand;
 import dev.surety.harness.provider.MockProvidersCommand;
 import dev.surety.node.server.NodeCommand;
@@ -70,6 +71,7 @@ public final class Main {
     commands.put("node", NodeCommand::new);
     commands.put("mock-providers", MockProvidersCommand::new);
     commands.put("chaos", ChaosCommand::new);
+    commands.put("worker-conformance", WorkerConformanceCommand::new);
     return commands;
   }
 
