@@ -56,3 +56,10 @@ Production needs more doubts than a partition caches, at least 8,192 with the de
 | Replace waiting doubts sooner | By reading: no help in short terms, and each load costs a timer and a write |
 | Keep a timer for each evicted doubt | By reading: unbounded memory, and a new leader has none |
 | **While the cache refuses lanes, scan the started heads, and load those whose retention is ending** | The eight seeds pass. A pass reads two more keys for each uncached head, 128 heads at a time |
+
+Six more seeds failed in these ways on `94647d01`, and pass there with the fixes. With the fixes, 700 archive, 150 billing and 20,000 consensus seeds had no violation, and 250 rerun seeds had the next one.
+
+## Seed 1000100087: a denial that races with a rerun's copy (open)
+The violation is `untrue note`, on `f179b70c`'s changes applied to a slightly earlier tree. An obligation expired without an attempt, and so did that of the rerun that replaced it. After a restore the operator denied both, and resubmitted the second.
+The copy was fulfilled 80 ms before the denial of the first was committed. The note is true of its own obligation and key, and the work took effect once. The checker counts the work under any key.
+The simulated operator denies only work that is absent, so its request must have been in flight. It is undecided whether the cluster should refuse a denial of a replaced obligation, or the checker should judge a denial by when it was sent. Neither was changed.
