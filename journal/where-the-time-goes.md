@@ -1,12 +1,11 @@
 # Where the time goes in the main job
 
-**The cores are busy.** `deploy-production` resumes 99% of its 50,000 streams in 5.3 s, which is 4.6 times the limit of 1.15 s.
-Until 90% have resumed, the cluster's cores are 95% busy, and the tail after that is 4% of the time. So each stream has to cost less CPU time.
-Commit `0ce10b1c` is not measurably slower than 0.3.0.
+**The cores are busy.** `deploy-production` resumes 99% of its 50,000 streams in 2.9 s, which is 2.5 times the limit of 1.15 s and 0.55 times release 0.3.0.
+Until 90% have resumed, the cluster's cores are 91% busy, and the tail after that is 4% of the time. So each stream still has to cost less CPU time.
 
 ## Method
 The full size, on an otherwise idle virtual machine with 32 AMD EPYC vCPUs, 128 GiB and one ext4 virtual disk. Three nodes with 12 partitions and two workers share 12 cores, and
-talk over the loopback. The "machines" below are those processes and partitions: **no real network was measured.** All 16 runs had zero violations and no refused append.
+talk over the loopback. The "machines" below are those processes and partitions: **no real network was measured.** All eight runs had zero violations and no refused append.
 
 ```sh
 bin/surety bench deploy-production --report report.json    # 0.3.0: add --distribution DIRECTORY
@@ -14,29 +13,31 @@ journal/experiments/where-the-time-goes/summarize.py report.json
 ```
 
 ## The table
-Commit `0ce10b1c`: the median run of five, and in parentheses the worst. Times are milliseconds from the kill. Of two workers or three nodes, 90% means the last.
+Commit `415c31af`: the median run of three, and in parentheses the worst, in which the host withheld 17% of the cluster's core time.
+Times are milliseconds from the kill. Of two workers or three nodes, 90% means the last.
 
 | Phase | Of | Half | 90% | 99% | Last |
 |---|---|---|---|---|---|
-| Old process gone | 2 workers | | | | 56 (40) |
-| JVM up, processors loaded | 2 workers | 473 (415) | 506 (484) | | 506 (484) |
-| Accepted by every node | 2 workers | 902 (913) | 920 (951) | | 920 (951) |
-| Listed by `/v1/cluster`, polled every 50 ms | 2 workers | | | | 1,116 (1,264) |
-| Appends acknowledged | 3 nodes | 798 (1,140) | 856 (1,386) | | 856 (1,386) |
-| | 12 partitions | 795 (1,127) | 839 (1,321) | | 856 (1,386) |
-| | 50,000 streams | 350 (575) | 738 (1,016) | 826 (1,260) | 856 (1,386) |
-| First effect | 3 nodes | 1,108 (1,176) | 1,265 (1,286) | | 1,265 (1,286) |
-| | 12 partitions | 1,265 (1,299) | 1,385 (1,443) | | 1,415 (1,704) |
-| Held event repeated | 2,000 streams | 2,121 (1,776) | 3,139 (2,325) | 4,100 (2,924) | 4,281 (3,294) |
-| Resumed | 3 nodes | 5,197 (5,443) | 5,330 (5,450) | | 5,330 (5,450) |
-| | 12 partitions | 5,102 (5,342) | 5,323 (5,443) | | 5,330 (5,450) |
-| | **50,000 streams** | **4,558** (4,120) | **5,114** (5,284) | **5,302** (5,414) | **5,330** (5,450) |
+| Old process gone | 2 workers | | | | 18 (33) |
+| JVM up, processors loaded | 2 workers | 355 (526) | 398 (605) | | 398 (605) |
+| Accepted by every node | 2 workers | 634 (959) | 743 (1,093) | | 743 (1,093) |
+| Listed by `/v1/cluster`, polled every 50 ms | 2 workers | | | | 991 (1,644) |
+| Appends acknowledged | 3 nodes | 968 (2,530) | 1,043 (3,849) | | 1,043 (3,849) |
+| | 12 partitions | 932 (2,445) | 998 (3,843) | | 1,043 (3,849) |
+| | 50,000 streams | 406 (674) | 806 (1,837) | 957 (3,584) | 1,043 (3,849) |
+| First effect | 3 nodes | 945 (1,336) | 956 (1,364) | | 956 (1,364) |
+| | 12 partitions | 964 (1,615) | 1,163 (1,837) | | 1,201 (1,952) |
+| Held event repeated | 2,000 streams | 1,212 (2,656) | 1,703 (4,479) | 1,792 (5,023) | 2,149 (5,025) |
+| Resumed | 3 nodes | 2,912 (4,978) | 2,939 (5,058) | | 2,939 (5,058) |
+| | 12 partitions | 2,839 (4,836) | 2,912 (5,006) | | 2,939 (5,058) |
+| | **50,000 streams** | **2,513** (4,338) | **2,824** (4,855) | **2,904** (4,988) | **2,939** (5,058) |
+| The same before the speed work: `0ce10b1c`, five runs in an earlier series | 50,000 streams | 4,558 (4,120) | 5,114 (5,284) | 5,302 (5,414) | 5,330 (5,450) |
 | **The limit** | 50,000 streams | 874 (1,003) | | **1,150** (1,208) | |
 
 A delivery is not visible from outside the cluster, so the first effect stands for the first delivery.
 
 ### The limit
-It is the measured time of [a minimal cluster](experiments/roofline/run.sh) on 12 cores of the same machine type: the same kill, cold worker JVMs, states, blocking handlers, TLS and quorum fsync,
+It is the measured time of [a minimal cluster](experiments/roofline/run.sh) on 12 cores of the same machine type, in an earlier series: the same kill, cold worker JVMs, states, blocking handlers, TLS and quorum fsync,
 but no elections, snapshots, reads, permits, held events, backlog or background load. Its state changes travel as differences. It is the least time that we know how to reach, not a proven bound.
 
 | `FloorDriver` | p99 of three runs | CPU seconds | First effect |
@@ -44,74 +45,67 @@ but no elections, snapshots, reads, permits, held events, backlog or background 
 | `kill-direct`, with a direct codec | 1,208, 1,150, 1,136 | 12.5, 11.5, 11.5 | 486 to 572 |
 | `kill`, with Jackson | 1,680, 1,423, 1,441 | 17.9, 15.2, 15.7 | 533 to 677 |
 
-As a check, 11.5 CPU seconds on 12 cores take 0.96 s. The product's median run uses 60.4, which take 5.03 s. In its five runs, the p99 is 1.03 to 1.06 times that quotient.
+As a check, 11.5 CPU seconds on 12 cores take 0.96 s. The product's median run uses 31.8, which take 2.65 s. In its two runs without steal time, the p99 is 1.08 and 1.10 times that quotient.
 
 ### Until 90% had resumed
-The median run. The kernel counted 60.8 core seconds in these 5.11 s.
+The median run. The kernel counted 33.2 core seconds in these 2.82 s.
 
 | The 12 cores were | Seconds | Share | Counted as |
 |---|---|---|---|
-| Computing | 48.4 | 80% | User time, which includes encoding and TLS |
-| Sending and receiving | 5.3 | 9% | Soft interrupts, and the system time of the nodes' event loops and peer threads. That includes their polls and wake-ups |
-| Writing to disk | 2.5 | 4% | The system time of the log's and the stores' threads |
-| Elsewhere in the kernel | 1.5 | 2% | The remaining system time, nearly all in the workers |
-| Idle, with a thread waiting for the disk | 0.9 | 1% | `iowait` |
-| Idle otherwise | 2.2 | 4% | 0.7 to 1.5 cores were idle in the first 1.3 s, until the workers had events, and then 0.2 to 0.4 until 4.4 s |
+| Computing | 25.4 | 77% | User time, which includes encoding and TLS |
+| In the kernel | 4.8 | 14% | System time and soft interrupts. The nodes' event loops and peer threads have 2.9 s of it, and the log's and the stores' threads 0.5 |
+| Idle, with a thread waiting for the disk | 0.4 | 1% | `iowait` |
+| Idle otherwise | 2.6 | 8% | 2.7 cores were idle just after the kill, and then 0.6 to 1.3 until the tail |
 
-The cores were 94 to 96% busy in all eight runs of this commit. **What threads wait for is a core:** on average 11 ran, and 27 more were runnable.
+**What threads wait for is a core:** on average 11 ran, and 17 more were runnable.
 
 | Threads, in seconds | Running | Waiting for a core | In uninterruptible sleep |
 |---|---|---|---|
-| Nodes' event loops | 22.1 | 30.2 | 0.1 |
-| Workers' carrier threads | 11.3 | 45.6 | 0 |
-| Stores, RocksDB's background work, Raft's blocking tasks | 6.2 | 10.6 | 3.2 |
-| JIT: C2 in the nodes, C1 in the workers | 4.9 | 11.5 | 0 |
-| Peer network | 3.4 | 11.1 | 0 |
-| Nodes' garbage collection | 1.8 | 4.3 | 0 |
-| Log writers | 0.9 | 3.6 | 2.3 |
-| Log preallocation | 0.4 | 1.0 | 2.2 |
-| Others | 6.2 | 17.7 | 0.1 |
-| **Nodes and workers** | **57.2** | **135.6** | **7.9** |
+| Nodes' event loops | 14.8 | 13.4 | 0 |
+| Workers' carrier threads | 4.2 | 12.0 | 0 |
+| JIT: C2 in the nodes, C1 in the workers | 3.3 | 6.1 | 0 |
+| Workers' socket readers and writers | 1.4 | 2.7 | 0 |
+| Peer network | 1.3 | 2.6 | 0 |
+| Nodes' garbage collection | 1.1 | 2.1 | 0 |
+| Stores | 0.8 | 0.8 | 0 |
+| Log writers | 0.5 | 2.2 | 1.1 |
+| Others | 2.7 | 6.0 | 0.2 |
+| **Nodes and workers** | **30.1** | **47.9** | **1.3** |
 
-- The disk took 1,761 MiB and 8,315 flushes of 0.14 ms each. A log writer waited longer for a core than for the disk. The nodes export no fsync time, so these are the kernel's figures.
-- The loopback carried 1,178 MiB. All 50,000 states have about 140 MiB, and each event changes one number in its state.
+The disk took 398 MiB and about 3,660 flushes of 0.1 ms each, and the loopback carried 654 MiB. Before [state changes were committed as differences](state-splices.md) and the other speed work, they took 1,761 and 1,178 MiB.
+All 50,000 states have about 140 MiB, and each event changes one number in its state.
 
 ### Why the last were last
-They were at the end of their partition's queue. In the eight runs:
+They were at the end of their partition's queue. In the median run:
 
 | Cause | Evidence | |
 |---|---|---|
-| A slower machine | Each node was last two or three times. In the median run they used 14.7, 14.3 and 14.3 CPU seconds | No |
-| More streams | Each node leads 16,508 to 16,870 streams | No |
-| A fault | No process crashed, and no append was refused. Streams with a held event are 20 of any 500. Of the slowest 500 they were 0, 0, 1, 4, 16, 25, 28 and 71 | In one run, a little |
-| Waiting for others | The slowest 500 streams are in one to four of the 12 partitions, which differ from run to run. In the median run, their append was acknowledged at 674 ms against 350 for all, and then they waited 4,633 ms against 4,034 | Yes |
+| A slower machine | The nodes used 8.0, 7.4 and 7.5 CPU seconds, and finished within 100 ms of each other | Little |
+| More streams | Each node leads 16,486 to 16,765 streams, and the last node leads the fewest | No |
+| A fault | No append was refused. Streams with a held event are 20 of any 500, and were 5 of the slowest 500. In the worst run they were 197 | Only in the worst run |
+| Waiting for others | The slowest 500 streams are in two of the 12 partitions. Their append was acknowledged at 419 ms against 406 for all, and then they waited 2,501 ms against 1,915 | Yes |
 
-The tail, from 90% of the streams to the last, took 121 to 361 ms. Perfect balance would gain less than that.
+The tail, from 90% of the streams to the last, took 115 ms, and 203 in the worst run. Perfect balance would gain less than that.
 I did not measure why one partition falls behind the others, or whether the last streams have larger states.
 
 ## Against 0.3.0
-`resume_p99_ms` in alternating runs. Each pair of rows had its own virtual machine. The host withheld more than 14 CPU seconds from each run with an asterisk.
+Alternating runs on one machine, with the harness of `415c31af` for both builds. The host withheld about 250 CPU seconds from each run with an asterisk, set-up included, and at most 5 from the others.
 
-| Harness | Build | Runs | Median | Median CPU seconds |
+| Build | `resume_p99_ms` | Median | `resume_max_ms` | CPU seconds |
 |---|---|---|---|---|
-| Each build's own | 0.3.0 | 5,846, 4,754, 4,706 | 4,754 | 54.6 |
-| | `0ce10b1c` | 4,584, 5,068, 5,189\* | 5,068 | 57.8 |
-| That of `0ce10b1c` | 0.3.0 | 6,631\*, 5,717\*, 5,357, 5,101, 4,526 | 5,357 | 60.3 |
-| | `0ce10b1c` | 5,414\*, 5,400, 4,186, 5,302, 4,638 | 5,302 | 60.4 |
+| 0.3.0 | 9,682\*, 5,259, 4,505 | 5,259 | 9,780\*, 5,424, 4,589 | 88.8\*, 58.9, 51.1 |
+| `415c31af` | 4,988\*, 2,904, 2,767 | 2,904 | 5,058\*, 2,939, 2,819 | 47.3\*, 31.8, 30.7 |
+| The same with `--archive`, two runs | 5,201\*, 3,628 | | 5,279\*, 3,671 | 49.1\*, 40.3 |
 
-The first series suggested a cost of 7%, so I ran the second, which shows none. Within a series, runs of one build differ by 13 to 47%, so a cost under about 10% would not show.
-Each build missed [the promised 5,000 ms](bugs/deploy-production-misses-promise-5.md) in five of its eight runs.
-
-The sampler sends nothing to the cluster, and uses 0.2 of the load generator's 20 cores. I did not compare runs with and without it on one machine.
+- The medians' ratio is **0.552, which misses the floor of 0.55** by less than the noise. The pairs give 0.52, 0.55 and 0.61, and [an earlier series](storm-changes.md#result) gave 0.57.
+- The archive added 213 and **724** ms, against a floor of 500. In the second pair, the nodes used 30.5 CPU seconds instead of 22.9. I did not profile that difference.
 
 ## What to do first
-To be within twice the limit, the storm may use about 26 CPU seconds instead of 60.
+To be within twice the limit, the storm may use about 25 CPU seconds instead of 32.
 
-1. **Give the nodes less to do for each stream.** They use 43 CPU seconds, against 7.5 in the minimal cluster. Half is on the event loops.
-   Start with the whole states that are committed for a small change: the disk takes 13 times their size, and the loopback 8 times.
-   [The withdrawn work](experiments/withdrawn-features.patch) commits differences, and [halved the nodes' time](bugs/deploy-production-misses-promise-5.md) together with its other changes.
-2. **Then the workers.** They use 17 CPU seconds. In the minimal cluster, a direct codec takes them from 8 to 4.
-3. **Then the start.** The first effect comes at 1.07 s, which is nearly the whole limit. Today the cores spend that second on the appends and the JVMs' start, so shortening it alone would gain little.
+1. **Give the nodes' event loops less to do for each stream.** The nodes use 23 CPU seconds, against 7.5 in the minimal cluster, and two thirds are on the event loops. [Their profile is flat](storm-changes.md#what-stands-between-this-and-1-s).
+2. **Then the workers.** They use 9 CPU seconds, against 4.
+3. **Then the start.** The first effect comes at 0.84 s. Today the cores spend that time on the appends and the JVMs' start, so shortening it alone would gain little.
 
-A change that only removes waiting, such as better balance or a faster disk, can gain at most the 5% of idle time and the tail.
-The mock providers use 7 CPU seconds on their own cores, which may limit a much faster build.
+A change that only removes waiting, such as better balance or a faster disk, can gain at most the 9% of idle time and the tail.
+The mock providers use 3.5 CPU seconds on their own cores.

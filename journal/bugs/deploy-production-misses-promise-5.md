@@ -1,5 +1,6 @@
-# `deploy-production` misses promise 5 (open)
+# `deploy-production` missed promise 5
 
+- **Now:** At `415c31af` the p99 is 2,904 ms, and 4,988 on a contended host: [the profile](../where-the-time-goes.md). The rest of this entry is of earlier commits.
 - **Source:** known bug 15. `bin/surety bench deploy-production` measures it; no test asserts a speed.
 - **Cause:** The storm is bound by CPU. The three nodes use 38 to 57 CPU seconds and the two workers 15 to 20, on 12 cores. A profile of the nodes is flat:
   reads from RocksDB take 11.5% of the Java threads' samples, and the check of each result's JSON, which I had suspected, 3.5%. It was taken on a busy machine.
