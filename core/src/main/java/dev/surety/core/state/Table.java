@@ -11,80 +11,110 @@ import java.nio.ByteBuffer;
  */
 public enum Table {
   /** One OffsetValue: the index of the last log entry that the store includes. */
-  APPLIED_INDEX('A'),
+  APPLIED_INDEX('A', Scope.PARTITION),
   /** One PartitionHeader. */
-  HEADER('C'),
+  HEADER('C', Scope.PARTITION),
   /** Version and provider name to ProviderDefinition. */
-  PROVIDER_VERSIONS('P'),
+  PROVIDER_VERSIONS('P', Scope.PARTITION),
   /** Provider and account to TableEntry. */
-  ACCOUNTS('6'),
+  ACCOUNTS('6', Scope.PARTITION),
   /** Revision number to AccountChanges, for the last revisions. */
-  ACCOUNT_REVISIONS('7'),
+  ACCOUNT_REVISIONS('7', Scope.PARTITION),
   /** Processor, version and build id to a ProcessorBuild that has left the header. */
-  FORMER_BUILDS('B'),
+  FORMER_BUILDS('B', Scope.PARTITION),
   /** One ArchiveState. */
-  ARCHIVE('W'),
+  ARCHIVE('W', Scope.PARTITION),
   /** Provider name to ProviderCounts. */
-  PROVIDER_COUNTS('N'),
+  PROVIDER_COUNTS('N', Scope.PARTITION),
   /** Chunk number to a full OutcomeChunk. The key without a number has the last chunk. */
-  OUTCOMES('O'),
+  OUTCOMES('O', Scope.STREAM_VALUES),
   /** Stream to StreamHead. */
-  STREAMS('S'),
+  STREAMS('S', Scope.STREAM),
   /** Stream and offset to StreamRecord. */
-  RECORDS('R'),
+  RECORDS('R', Scope.STREAM_OFFSET),
   /** Stream and offset to the BytesValue with a large payload that its record omits. */
-  PAYLOADS('Y'),
+  PAYLOADS('Y', Scope.STREAM_OFFSET),
   /** Stream, source and id to OffsetValue. */
-  EVENT_IDS('I'),
+  EVENT_IDS('I', Scope.STREAM_NAME),
   /** Stream, provider and target to LaneEnds. */
-  LANES('L'),
+  LANES('L', Scope.STREAM_NAME),
   /** Stream, processor and supersede key to the OffsetValue of an open obligation. */
-  SUPERSEDE_KEYS('K'),
+  SUPERSEDE_KEYS('K', Scope.STREAM_NAME),
   /** Stream, processor and supersede key to the OffsetValue of an obligation in WITHHELD. */
-  WITHHELD_KEYS('H'),
+  WITHHELD_KEYS('H', Scope.STREAM_NAME),
   /** Stream, processor and name to PendingTimer. */
-  TIMERS('T'),
+  TIMERS('T', Scope.STREAM_NAME),
   /** Stream, processor and event offset in decimal to RerunMark. */
-  RERUNS('X'),
+  RERUNS('X', Scope.STREAM_NAME),
   /** Stream, processor and supersede key to ScannedKey. */
-  SCANNED_KEYS('V'),
+  SCANNED_KEYS('V', Scope.STREAM_NAME),
   /** Stream, processor and event offset in decimal to IndirectOutput. */
-  INDIRECT_OUTPUTS('J'),
+  INDIRECT_OUTPUTS('J', Scope.STREAM_NAME),
   /** Stream and the offset of an event that was not emitted to EmitCount. */
-  EMIT_COUNTS('M'),
+  EMIT_COUNTS('M', Scope.STREAM_OFFSET),
   /** Stream, processor and chunk index in decimal to a BytesValue with encoded state changes. */
-  STATE_CHUNKS('G'),
+  STATE_CHUNKS('G', Scope.STREAM_NAME),
   /**
    * Provider, account and configuration version to the account's definition before that version.
    */
-  FORMER_ACCOUNTS('a'),
+  FORMER_ACCOUNTS('a', Scope.PARTITION),
   /** The streams with a processor that is behind. */
-  BEHIND_STREAMS('b'),
+  BEHIND_STREAMS('b', Scope.STREAM),
   /** Stream and offset to PendingCleanup. */
-  CLEANUPS('c'),
+  CLEANUPS('c', Scope.STREAM_OFFSET),
   /** Due time, then the key in TIMERS. */
-  DUE_TIMERS('d'),
+  DUE_TIMERS('d', Scope.STREAM_INDEX),
   /** The deadline of an open obligation that is not withdrawn, then its key in OPEN_OBLIGATIONS. */
-  DEADLINES('e'),
+  DEADLINES('e', Scope.STREAM_INDEX),
   /** The streams and processors whose checkpoint has a failure. */
-  FAILURES('f'),
+  FAILURES('f', Scope.STREAM_NAME),
   /** Provider, account and recovery count to the Int64Value with its last secrets' fingerprint. */
-  CREDENTIALS('h'),
+  CREDENTIALS('h', Scope.PARTITION),
   /** The streams and offsets of the withheld obligations that await a finding or a resubmit. */
-  WITHHELD('i'),
+  WITHHELD('i', Scope.STREAM_OFFSET),
   /** The LaneHead of each lane. */
-  LANE_HEADS('l'),
+  LANE_HEADS('l', Scope.STREAM_INDEX),
   /** Stream and offset to OpenObligation. */
-  OPEN_OBLIGATIONS('o'),
+  OPEN_OBLIGATIONS('o', Scope.STREAM_OFFSET),
   /** Stream, processor and key to StateEntry, for state that does not fit in the checkpoint. */
-  SPILLED_STATE('s'),
+  SPILLED_STATE('s', Scope.STREAM_NAME),
   /** The streams and offsets of the obligations whose outcome_unknown needs a person. */
-  UNKNOWN_OUTCOMES('u');
+  UNKNOWN_OUTCOMES('u', Scope.STREAM_OFFSET);
+
+  /** How a table holds a stream's name or data, which tells an erasure and a trim where to look. */
+  public enum Scope {
+    /** It has no stream's name or data, even if its keys are encoded like a stream's. */
+    PARTITION,
+    /** The key is {@link StreamKeys#createKey(Table)}. */
+    STREAM,
+    /** The key is {@link StreamKeys#createKey(Table, long)}. */
+    STREAM_OFFSET,
+    /** The key is {@link StreamKeys#createKey(Table, String, String)}. */
+    STREAM_NAME,
+    /**
+     * The stream's name is not at the start of the key. Each entry is a function of an entry in a
+     * table that is keyed by stream, and must be deleted with it.
+     */
+    STREAM_INDEX,
+    /** Its values name streams, so an erasure needs code for this table. */
+    STREAM_VALUES;
+
+    /** Whether all keys of one stream start with {@link StreamKeys#createKey(Table)}. */
+    public boolean isKeyedByStream() {
+      return this == STREAM || this == STREAM_OFFSET || this == STREAM_NAME;
+    }
+  }
 
   private final byte tag;
+  private final Scope scope;
 
-  Table(char tag) {
+  Table(char tag, Scope scope) {
     this.tag = (byte) tag;
+    this.scope = scope;
+  }
+
+  public Scope getScope() {
+    return scope;
   }
 
   byte getTag() {
