@@ -84,6 +84,7 @@ function createSummary(obligation) {
     Provider: obligation.provider,
     Account: obligation.account === null ? null : createName(obligation.account),
     Target: createName(obligation.target),
+    Operation: obligation.operation ? createName(obligation.operation) : null,
     'Idempotency key': obligation.idempotency_key,
     Attempts: String(obligation.attempt_count),
     Expires: obligation.expires_at === null ? 'never' : createTime(obligation.expires_at),
@@ -145,9 +146,10 @@ function createOutcomeStep(label, time, outcome) {
   const notice = outcome.abridged_result
     ? createElement('p', '', 'The result was too large or unreadable. Only these fields of it are stored:')
     : null;
+  const code = outcome.code === undefined ? null : createElement('p', '', `Code: ${outcome.code}`);
   return {
     time,
     title: createElement('span', '', `${label}${author} `, createStateBadge(outcome)),
-    detail: createElement('div', '', outcome.message ?? null, notice, createJson(result ?? undefined, 2)),
+    detail: createElement('div', '', outcome.message ?? null, code, notice, createJson(result ?? undefined, 2)),
   };
 }

@@ -84,6 +84,7 @@ export interface Outcome {
   outcome: 'fulfilled' | 'expired' | 'failed' | null;
   result?: unknown;
   abridged_result?: unknown;
+  code?: string;
   late?: boolean;
   cause?: string;
   reason?: string;
@@ -100,6 +101,7 @@ export interface Obligation extends Outcome {
   account: string | null;
   payload: unknown;
   idempotency_key: string;
+  operation?: string | null;
   processor: string;
   source_offset: number;
   recorded_at: string;

@@ -70,6 +70,16 @@ public record ObligationStatus(JsonNode json) {
     return findText("entry").equals(Optional.of("finding"));
   }
 
+  /** Returns the operation, if the obligation names one. */
+  public Optional<String> operation() {
+    return findText("operation");
+  }
+
+  /** Returns the provider's code for a failure, if it gave one. */
+  public Optional<String> code() {
+    return findText("code");
+  }
+
   private Optional<String> findText(String field) {
     return Optional.ofNullable(json.path(field).textValue());
   }

@@ -70,6 +70,7 @@ final class EvidenceMessages {
     Evidence.Builder message =
         createEvidence(toMessage(evidence.kind()), evidence.message(), redactor)
             .setHandle(handle)
+            .setCode(encodeCode(evidence.code(), redactor))
             .setMisconfigured(evidence.kind() == Kind.APPLIED_BUT_MISCONFIGURED)
             .setInconclusive(evidence.kind() == Kind.INCONCLUSIVE)
             .setReplayed(evidence.kind() == Kind.REFUSED && HttpStatuses.isReplayed(response))
@@ -94,6 +95,14 @@ final class EvidenceMessages {
         .ifPresent(
             delay -> message.setRetryAfterMs(Math.clamp(delay.toMillis(), 0, MAX_RETRY_AFTER_MS)));
     return message.build();
+  }
+
+  private static String encodeCode(String code, Redactor redactor) {
+    return code.isEmpty()
+        ? ""
+        : InputValidator.truncateMessage(
+            createEvidence(EvidenceKind.EVIDENCE_KIND_UNKNOWN, code, redactor).getMessage(),
+            Limits.MAX_CODE_LENGTH);
   }
 
   /** Reads seconds or an HTTP date. A date counts from the provider's own Date header. */

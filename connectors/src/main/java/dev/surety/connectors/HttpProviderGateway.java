@@ -4,6 +4,7 @@ import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_INVALID;
 import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_MISCONFIGURED;
 import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_REFUSED;
 import static dev.surety.protocol.RefusalScope.REFUSAL_SCOPE_ACCOUNT;
+import static dev.surety.protocol.RefusalScope.REFUSAL_SCOPE_CALL;
 import static dev.surety.protocol.RefusalScope.REFUSAL_SCOPE_TARGET;
 
 import dev.surety.core.effect.Contracts;
@@ -31,6 +32,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -193,8 +195,15 @@ public final class HttpProviderGateway implements ProviderGateway {
             providerCall.notAfterMs(),
             providerCall.sendAges().map(ages -> convertAges(ages, providerCall.provider())),
             endpoint.contract(),
-            endpoint.settings());
+            endpoint.settings(),
+            request.getOperation());
     Connector connector = endpoint.connector();
+    if (!call.operation().isEmpty()) {
+      Set<String> operations = connector.listOperations(call.settings());
+      if (!operations.contains(call.operation())) {
+        throw new UnknownOperationException(call.operation(), operations);
+      }
+    }
     boolean createsRequest =
         providerCall.kind() == CallKind.CALL_KIND_SEND
             || providerCall.kind() == CallKind.CALL_KIND_PREPARE;
@@ -234,6 +243,11 @@ public final class HttpProviderGateway implements ProviderGateway {
       return EvidenceMessages.createEvidence(
               unsendable ? EVIDENCE_KIND_INVALID : EVIDENCE_KIND_REFUSED, message, redactor)
           .setUnsendable(unsendable)
+          .build();
+    }
+    if (error instanceof UnknownOperationException) {
+      return EvidenceMessages.createEvidence(EVIDENCE_KIND_MISCONFIGURED, message, redactor)
+          .setScope(REFUSAL_SCOPE_CALL)
           .build();
     }
     if (error instanceof InvalidObligationException) {

@@ -3,6 +3,7 @@ package dev.surety.examples;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.surety.sdk.Event;
+import dev.surety.sdk.Obligation;
 import dev.surety.sdk.Processor;
 import dev.surety.sdk.ProcessorContext;
 import dev.surety.sdk.ProcessorSpec;
@@ -28,7 +29,9 @@ public final class RelayProcessor implements Processor {
       String provider,
       String target,
       @Nullable JsonNode payload,
-      @JsonProperty("ttl_ms") @Nullable Long ttlMs) {}
+      @JsonProperty("ttl_ms") @Nullable Long ttlMs,
+      @Nullable String account,
+      @Nullable String operation) {}
 
   record Payload(
       @JsonProperty("event_id") String eventId,
@@ -54,8 +57,13 @@ public final class RelayProcessor implements Processor {
       List<Effect> effects, Event event, long eventCount, ProcessorContext context) {
     for (Effect effect : effects) {
       var payload = new Payload(event.id(), eventCount, effect.payload());
+      Obligation obligation =
+          Obligations.create(effect.provider(), effect.target(), payload, effect.ttlMs());
+      if (effect.account() != null) {
+        obligation = obligation.withAccount(effect.account());
+      }
       context.recordObligation(
-          Obligations.create(effect.provider(), effect.target(), payload, effect.ttlMs()));
+          effect.operation() == null ? obligation : obligation.withOperation(effect.operation()));
     }
   }
 }

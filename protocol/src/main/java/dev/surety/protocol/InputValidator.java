@@ -98,6 +98,7 @@ public final class InputValidator {
     validateName("provider", obligation.getProvider());
     validateName("target", obligation.getTarget());
     validateOptionalName("account", obligation.getAccount());
+    validateOptionalName("operation", obligation.getOperation());
     validateOptionalName("supersede_key", obligation.getSupersedeKey());
     validateOptionalName("tag", obligation.getTag());
     checkData("payload", obligation.getPayloadJson());

@@ -30,6 +30,9 @@ public final class Limits {
   /** An error or a provider's message, in characters. A longer one is truncated. */
   public static final int MAX_MESSAGE_LENGTH = 4096;
 
+  /** A provider's code for a rejection, in characters. A longer one is truncated. */
+  public static final int MAX_CODE_LENGTH = 256;
+
   public static final int MAX_PAGE_SIZE = 10_000;
 
   /** The prefix of the event types and sources that only the runtime may use. */

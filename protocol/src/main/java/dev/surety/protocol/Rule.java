@@ -58,6 +58,8 @@ public enum Rule {
   ABORT_AS_PROOF(2),
   /** An obligation records that its attempts refuse unknown payload fields. */
   CHECKED_PAYLOADS(3),
+  /** A rejection has the provider's code, and a result may have up to 1 MiB. */
+  DETAILED_OUTCOMES(3),
   /** Lane heads and deadlines are indexed. */
   OBLIGATION_INDEXES(3),
   /** A provider stores success and lookup_retention. */

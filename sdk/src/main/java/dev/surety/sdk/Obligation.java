@@ -13,6 +13,7 @@ public final class Obligation {
   private final String target;
   private final Object payload;
   private String account = "";
+  private String operation = "";
   private @Nullable Duration ttl;
   private boolean neverExpires;
   private @Nullable Instant notBefore;
@@ -39,6 +40,16 @@ public final class Obligation {
   public Obligation withAccount(String account) {
     Obligation copy = createCopy();
     copy.account = requireNonEmpty("account", account);
+    return copy;
+  }
+
+  /**
+   * Selects one of the provider's operations. All of them share its lanes and limits. While the
+   * provider has no operation {@code name}, the obligation waits as misconfigured.
+   */
+  public Obligation withOperation(String name) {
+    Obligation copy = createCopy();
+    copy.operation = requireNonEmpty("operation", name);
     return copy;
   }
 
@@ -108,6 +119,11 @@ public final class Obligation {
     return account;
   }
 
+  /** Empty if not set. */
+  public String operation() {
+    return operation;
+  }
+
   public Optional<Duration> ttl() {
     return Optional.ofNullable(ttl);
   }
@@ -137,6 +153,7 @@ public final class Obligation {
   private Obligation createCopy() {
     var copy = new Obligation(provider, target, payload);
     copy.account = account;
+    copy.operation = operation;
     copy.ttl = ttl;
     copy.neverExpires = neverExpires;
     copy.notBefore = notBefore;

@@ -2,6 +2,7 @@ package dev.surety.sdk;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.POJONode;
+import java.util.Objects;
 import java.util.Optional;
 
 /** The one recorded outcome of an obligation. Use a switch without a default branch on it. */
@@ -50,9 +51,23 @@ public sealed interface Outcome {
   /** The provider never observed the effect, and never will. */
   record Expired(SettledObligation obligation, ExpiryCause cause) implements Outcome {}
 
-  /** The provider rejected the effect. It never took place, and never will. */
-  record Failed(SettledObligation obligation, FailureReason reason, String message)
-      implements Outcome {}
+  /**
+   * The provider rejected the effect. It never took place, and never will.
+   *
+   * @param code the provider's code for the reason, such as insufficient_funds, or an empty string
+   */
+  record Failed(SettledObligation obligation, FailureReason reason, String message, String code)
+      implements Outcome {
+    /** A value that release 0.3.0 has stored in a state is read with a null code. */
+    public Failed {
+      code = Objects.requireNonNullElse(code, "");
+    }
+
+    /** Creates a failure without a code. */
+    public Failed(SettledObligation obligation, FailureReason reason, String message) {
+      this(obligation, reason, message, "");
+    }
+  }
 
   /**
    * The effect took place at most once. Neither repeat it nor compensate: escalate to a person,

@@ -21,7 +21,8 @@ final class RuntimeEvents {
             data.path("processor").asText(),
             data.path("provider").asText(),
             data.path("target").asText(),
-            data.path("tag").asText());
+            data.path("tag").asText(),
+            data.path("operation").asText());
     String outcome = data.path("outcome").asText();
     String reason = data.path("reason").asText();
     String message = data.path("message").asText();
@@ -35,7 +36,10 @@ final class RuntimeEvents {
           reason.equals("outcome_unknown")
               ? new Outcome.Unknown(obligation, message)
               : new Outcome.Failed(
-                  obligation, parseEnum(Outcome.FailureReason.class, reason), message);
+                  obligation,
+                  parseEnum(Outcome.FailureReason.class, reason),
+                  message,
+                  data.path("code").asText());
       default ->
           throw new IllegalArgumentException(
               "outcome: expected fulfilled, expired or failed, actual \"" + outcome + "\"");

@@ -178,7 +178,8 @@ public final class FakeProvider {
               request.getAccount(),
               Json.decodeTree("payload", request.getPayloadJson().toByteArray()),
               key,
-              Instant.ofEpochMilli(time.getWallMs())));
+              Instant.ofEpochMilli(time.getWallMs()),
+              request.getOperation()));
     }
   }
 

@@ -58,6 +58,11 @@ public final class Reply {
     return new Reply(applied().evidence, Transport.NEVER_ANSWERED, Duration.ZERO);
   }
 
+  /** Sets the code of a declined or invalid reply. */
+  public Reply withCode(String code) {
+    return new Reply(evidence.toBuilder().setCode(code).build(), transport, delay);
+  }
+
   /** The first request times out without having arrived. This reply answers the next one. */
   public Reply afterLostRequest() {
     return new Reply(evidence, Transport.REQUEST_LOST, delay);

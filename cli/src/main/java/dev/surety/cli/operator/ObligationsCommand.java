@@ -149,6 +149,7 @@ public final class ObligationsCommand {
           createColumn("Provider", "provider"),
           createColumn("Account", "account"),
           createColumn("Target", "target"),
+          createColumn("Operation", "operation"),
           new Column<>("Payload", row -> row.path("payload").toString()),
           createColumn("Idempotency key", "idempotency_key"),
           createColumn("Recorded", "recorded_at"),

@@ -172,13 +172,13 @@ public final class HttpConnector implements Connector {
     if (isSuccessStatus || status / 100 == 4) {
       switch (state) {
         case "declined" -> {
-          return Evidence.declined(getDeclineMessage(response));
+          return createDecline(response);
         }
         case "aborted" -> {
           return Evidence.aborted();
         }
         case "invalid" -> {
-          return Evidence.invalid(describeResponse(response));
+          return Evidence.invalid(describeResponse(response)).withCode(readCode(body));
         }
         default -> {}
       }
@@ -275,7 +275,7 @@ public final class HttpConnector implements Connector {
     if (state.equals("applied")) {
       evidence = Evidence.applied(body.path("result"));
     } else if (state.equals("declined")) {
-      evidence = Evidence.declined(getDeclineMessage(response));
+      evidence = createDecline(response);
     } else if (state.equals("aborted")) {
       evidence = Evidence.aborted();
     } else if ((lookup || call.contract().lookupLag().isEmpty()) && state.equals("pending")) {
@@ -292,8 +292,14 @@ public final class HttpConnector implements Connector {
         : evidence;
   }
 
-  private static String getDeclineMessage(ProviderResponse response) {
-    return response.getJson().path("message").asText(describeResponse(response));
+  private static Evidence createDecline(ProviderResponse response) {
+    JsonNode body = response.getJson();
+    return Evidence.declined(body.path("message").asText(describeResponse(response)))
+        .withCode(readCode(body));
+  }
+
+  private static String readCode(JsonNode body) {
+    return body.path("code").asText("");
   }
 
   private static String describeResponse(ProviderResponse response) {

@@ -240,6 +240,7 @@ public final class EffectRules {
         .setKind(rejected ? OutcomeKind.OUTCOME_KIND_FAILED : OutcomeKind.OUTCOME_KIND_EXPIRED)
         .setCause(cause)
         .setMessage(obligation.getWithdrawalMessage())
+        .setCode(obligation.getWithdrawalCode())
         .build();
   }
 

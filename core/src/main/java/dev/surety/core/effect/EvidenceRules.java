@@ -138,7 +138,10 @@ public final class EvidenceRules {
       case EVIDENCE_KIND_DECLINED_PENDING_ABORT ->
           keepOpen(
               contract.getAbort() && declineCounts
-                  ? EffectRules.withdraw(answered, Cause.CAUSE_DECLINED, evidence.getMessage())
+                  ? addWithdrawalCode(
+                      answered,
+                      EffectRules.withdraw(answered, Cause.CAUSE_DECLINED, evidence.getMessage()),
+                      evidence)
                   : answered);
       case EVIDENCE_KIND_NOT_SENT ->
           keepOpen(awaited ? resetUnusedKeyWindow(answered, evidence) : obligation);
@@ -247,8 +250,19 @@ public final class EvidenceRules {
     return keepOpen(
         answered.getAccepted()
             ? answered
-            : EffectRules.withdrawWithoutResend(
-                answered, Cause.CAUSE_INVALID, evidence.getMessage()));
+            : addWithdrawalCode(
+                answered,
+                EffectRules.withdrawWithoutResend(
+                    answered, Cause.CAUSE_INVALID, evidence.getMessage()),
+                evidence));
+  }
+
+  /** The code belongs to the rejection that has withdrawn the obligation, as the message does. */
+  private static OpenObligation addWithdrawalCode(
+      OpenObligation before, OpenObligation after, Evidence evidence) {
+    return before.getWithdrawalCause() == after.getWithdrawalCause()
+        ? after
+        : after.toBuilder().setWithdrawalCode(evidence.getCode()).build();
   }
 
   private static OpenObligation applyAbsent(
@@ -316,7 +330,9 @@ public final class EvidenceRules {
   }
 
   private static Outcome createRejection(Cause reason, Evidence evidence) {
-    return EffectRules.createFailure(reason, evidence.getMessage());
+    return EffectRules.createFailure(reason, evidence.getMessage()).toBuilder()
+        .setCode(evidence.getCode())
+        .build();
   }
 
   private static Transition keepOpen(OpenObligation obligation) {

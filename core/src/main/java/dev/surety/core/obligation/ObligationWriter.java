@@ -156,6 +156,7 @@ public final class ObligationWriter {
             .setProvider(obligation.getProvider())
             .setTarget(obligation.getTarget())
             .setTag(recorded.getRequest().getTag())
+            .setOperation(recorded.getRequest().getOperation())
             .setHistory(obligation.getHistory());
     StreamRecord.Builder settledRecord =
         stream.state.isApplying(Rule.WITHHELD_WORK)

@@ -231,6 +231,7 @@ public final class OutcomeResolutions {
         .setProvider(settled.getProvider())
         .setTarget(settled.getTarget())
         .setTag(settled.getTag())
+        .setOperation(settled.getOperation())
         .setRecordedRecoveryCount(stream.state.getConfiguration().getRecoveryCount());
     if (recorded.hasResubmittedAsOffset()) {
       note.setResubmittedAsOffset(recorded.getResubmittedAsOffset());

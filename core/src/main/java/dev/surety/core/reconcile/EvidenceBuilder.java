@@ -18,6 +18,7 @@ import dev.surety.protocol.InputValidator;
 import dev.surety.protocol.Limits;
 import dev.surety.protocol.OpenObligation;
 import dev.surety.protocol.ProviderDefinition;
+import dev.surety.protocol.Rule;
 import java.util.EnumSet;
 import java.util.Set;
 
@@ -44,6 +45,9 @@ final class EvidenceBuilder {
             .clearLapsedAttemptNumbers()
             .setMessage(
                 InputValidator.truncateMessage(reply.getMessage(), Limits.MAX_MESSAGE_LENGTH));
+    if (!context.state().hasCommitted(Rule.DETAILED_OUTCOMES)) {
+      evidence.clearCode();
+    }
     if (reply.getResultJson().size() > Limits.MAX_RESULT_BYTES) {
       evidence
           .setResultJson(AbridgedResults.abridgeResult(reply.getResultJson()))

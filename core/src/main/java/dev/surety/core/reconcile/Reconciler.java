@@ -151,7 +151,7 @@ public final class Reconciler {
     if (obligation.getWithheld()) {
       return WaitReason.WAIT_REASON_WITHHELD;
     }
-    if (obligation.getAccepted()
+    if (obligation.getHistory().getEvidenceCount() > 0
         && obligation.getHistory().getEvidenceList().getLast().getKind()
             == EvidenceKind.EVIDENCE_KIND_MISCONFIGURED) {
       return WaitReason.WAIT_REASON_MISCONFIGURED;

@@ -176,6 +176,7 @@ public final class RecordEvents {
       json.writeStringField("not_before", RoundedTime.getNotBefore(request).toString());
     }
     writeUnlessEmpty(json, "account", request.getAccount());
+    writeUnlessEmpty(json, "operation", request.getOperation());
     writeUnlessEmpty(json, "supersede_key", request.getSupersedeKey());
     writeUnlessEmpty(json, "tag", request.getTag());
     if (recorded.hasResubmittedFromOffset()) {
@@ -203,6 +204,7 @@ public final class RecordEvents {
     json.writeStringField("provider", settled.getProvider());
     json.writeStringField("target", settled.getTarget());
     writeUnlessEmpty(json, "tag", settled.getTag());
+    writeUnlessEmpty(json, "operation", settled.getOperation());
   }
 
   private static void writeNote(JsonGenerator json, String stream, ObligationNote note)
@@ -218,6 +220,7 @@ public final class RecordEvents {
     json.writeStringField("provider", note.getProvider());
     json.writeStringField("target", note.getTarget());
     writeUnlessEmpty(json, "tag", note.getTag());
+    writeUnlessEmpty(json, "operation", note.getOperation());
     if (note.hasResubmittedAsOffset()) {
       writeId(json, "resubmitted_as", stream, note.getResubmittedAsOffset());
     }
@@ -238,6 +241,7 @@ public final class RecordEvents {
       case OUTCOME_KIND_UNSPECIFIED, UNRECOGNIZED ->
           throw new IllegalArgumentException("outcome: unexpected kind " + outcome.getKind());
     }
+    writeUnlessEmpty(json, "code", outcome.getCode());
     writeUnlessEmpty(json, "message", outcome.getMessage());
     writeUnlessEmpty(json, "operator", outcome.getOperator());
   }

@@ -214,6 +214,7 @@ components:
         late: {type: boolean}
         cause: {type: string}
         reason: {type: string}
+        code: {type: string}
         message: {type: string}
         operator: {type: string}
     Obligation:
@@ -235,6 +236,7 @@ components:
         source_offset: {type: integer}
         tag: {type: [string, "null"]}
         supersede_key: {type: [string, "null"]}
+        operation: {type: [string, "null"]}
         traceparent: {type: [string, "null"]}
         recorded_at: {$ref: "#/components/schemas/Time"}
         not_before: {$ref: "#/components/schemas/Time"}
@@ -247,7 +249,7 @@ components:
         withdrawn: {type: [string, "null"], description: The cause for which an open obligation was withdrawn}
         waiting_reason:
           enum: [behind_earlier_obligation, not_before, rate_limit, concurrency_limit, paused, circuit_open, misconfigured,
-                 throttled, call_in_flight, retry_backoff, accepted, in_doubt, refused, outdated_settings, archive, withheld, ready, none, null]
+                 throttled, call_in_flight, retry_backoff, accepted, in_doubt, refused, outdated_settings, archive, credentials, withheld, ready, none, null]
         waiting_detail: {type: [string, "null"], description: The reason as a sentence}
         blocked_by: {type: [string, "null"], description: The head of its lane}
         attempt_count: {type: integer}
@@ -283,6 +285,7 @@ components:
         late: {type: boolean}
         cause: {enum: [deadline, cancelled, superseded]}
         reason: {enum: [declined, invalid, outcome_unknown]}
+        code: {type: string, description: "The provider's code for a decline, if it gave one"}
         message: {type: string}
         operator: {type: string}
         notes: {type: array, items: {$ref: "#/components/schemas/Note"}}

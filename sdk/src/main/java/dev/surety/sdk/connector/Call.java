@@ -22,6 +22,7 @@ import java.util.OptionalLong;
  * @param notAfterMs for a send, its deadline if the contract has a request lifetime
  * @param sendAges for a lookup, if this node has timed every request that is in doubt
  * @param settings the account's settings over the provider's, with secrets resolved
+ * @param operation one of {@link Connector#listOperations}, or empty if the obligation names none
  */
 public record Call(
     String idempotencyKey,
@@ -36,9 +37,42 @@ public record Call(
     OptionalLong notAfterMs,
     Optional<SendAges> sendAges,
     Contract contract,
-    Map<String, String> settings) {
+    Map<String, String> settings,
+    String operation) {
 
-  /** Creates a call without {@code sendAges}. */
+  /** Creates a call without an {@code operation}. */
+  public Call(
+      String idempotencyKey,
+      String stream,
+      String target,
+      String payloadJson,
+      String account,
+      long recordedAtMs,
+      long nowMs,
+      String handle,
+      String pageCursor,
+      OptionalLong notAfterMs,
+      Optional<SendAges> sendAges,
+      Contract contract,
+      Map<String, String> settings) {
+    this(
+        idempotencyKey,
+        stream,
+        target,
+        payloadJson,
+        account,
+        recordedAtMs,
+        nowMs,
+        handle,
+        pageCursor,
+        notAfterMs,
+        sendAges,
+        contract,
+        settings,
+        "");
+  }
+
+  /** Creates a call without {@code sendAges} and {@code operation}. */
   public Call(
       String idempotencyKey,
       String stream,

@@ -1,6 +1,8 @@
 package dev.surety.sdk.connector;
 
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 
 /**
  * Translates between obligations and one provider's HTTP API.
@@ -38,6 +40,14 @@ public interface Connector {
    */
   default boolean selectsAccount(Setting secret) {
     return true;
+  }
+
+  /**
+   * Returns the names that {@link Call#operation} can have, besides the empty one. An obligation
+   * with another name waits as misconfigured, and reaches no {@code build} method.
+   */
+  default Set<String> listOperations(Map<String, String> settings) {
+    return Set.of();
   }
 
   /**

@@ -14,6 +14,7 @@ import java.util.OptionalLong;
  * @param providerTimeMs the provider's clock, read no later than the state that a lookup reports
  * @param retryAfter if empty, the runtime uses the response's Retry-After header
  * @param scope what a THROTTLED, MISCONFIGURED or REFUSED reply applies to
+ * @param code the provider's code for a rejection, or empty
  */
 public record Evidence(
     Kind kind,
@@ -22,7 +23,20 @@ public record Evidence(
     String handle,
     OptionalLong providerTimeMs,
     Optional<Duration> retryAfter,
-    Scope scope) {
+    Scope scope,
+    String code) {
+
+  /** Creates evidence without a {@code code}. */
+  public Evidence(
+      Kind kind,
+      JsonNode result,
+      String message,
+      String handle,
+      OptionalLong providerTimeMs,
+      Optional<Duration> retryAfter,
+      Scope scope) {
+    this(kind, result, message, handle, providerTimeMs, retryAfter, scope, "");
+  }
 
   /** See the factory method of the same name. */
   public enum Kind {
@@ -206,15 +220,22 @@ public record Evidence(
   }
 
   public Evidence withProviderTimeMs(long timeMs) {
-    return new Evidence(kind, result, message, handle, OptionalLong.of(timeMs), retryAfter, scope);
+    return new Evidence(
+        kind, result, message, handle, OptionalLong.of(timeMs), retryAfter, scope, code);
   }
 
   public Evidence withRetryAfter(Duration delay) {
-    return new Evidence(kind, result, message, handle, providerTimeMs, Optional.of(delay), scope);
+    return new Evidence(
+        kind, result, message, handle, providerTimeMs, Optional.of(delay), scope, code);
   }
 
   public Evidence withScope(Scope value) {
-    return new Evidence(kind, result, message, handle, providerTimeMs, retryAfter, value);
+    return new Evidence(kind, result, message, handle, providerTimeMs, retryAfter, value, code);
+  }
+
+  /** Sets {@link dev.surety.sdk.Outcome.Failed#code}, in case this reply fails the obligation. */
+  public Evidence withCode(String value) {
+    return new Evidence(kind, result, message, handle, providerTimeMs, retryAfter, scope, value);
   }
 
   private static Evidence create(Kind kind, String message, String handle) {

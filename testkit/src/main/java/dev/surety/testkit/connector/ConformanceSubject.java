@@ -65,6 +65,11 @@ public interface ConformanceSubject {
     return Map.of();
   }
 
+  /** Returns the operation under test, or an empty string for the connector's default. */
+  default String getOperation() {
+    return "";
+  }
+
   /** Returns the {@code contract} section of the configuration. */
   default Contract getConfiguredContract() {
     return Contract.NONE;

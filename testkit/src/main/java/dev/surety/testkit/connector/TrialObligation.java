@@ -213,6 +213,7 @@ final class TrialObligation {
         notAfterMs,
         Optional.empty(),
         contract,
-        settings);
+        settings,
+        subject.getOperation());
   }
 }

@@ -45,6 +45,7 @@ final class EventContext extends StateTransaction implements ProcessorContext {
             .setPayloadJson(
                 UnsafeByteOperations.unsafeWrap(Json.encode("payload", obligation.payload())))
             .setAccount(obligation.account())
+            .setOperation(obligation.operation())
             .setNeverExpires(obligation.neverExpires())
             .setSupersedeKey(obligation.supersedeKey())
             .setTag(obligation.tag())

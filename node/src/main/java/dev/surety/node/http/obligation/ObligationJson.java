@@ -81,6 +81,7 @@ final class ObligationJson {
     json.writeStringField("provider", request.getProvider());
     json.writeStringField("target", request.getTarget());
     Json.writeText(json, "account", request.getAccount());
+    Json.writeText(json, "operation", request.getOperation());
     StoredJson.writeField(json, "payload", request.getPayloadJson());
     json.writeStringField("idempotency_key", recorded.getIdempotencyKey());
     json.writeStringField("processor", recorded.getProcessorId());
@@ -154,6 +155,8 @@ final class ObligationJson {
               .formatted(new ObligationId(view.getStream(), view.getBlockedByOffset()));
       case WAIT_REASON_ARCHIVE ->
           "It waits for the archive, or for the confirmation of a restore. A test copy sends nothing.";
+      case WAIT_REASON_CREDENTIALS ->
+          "It waits for its account's token from the resolver of " + provider + ".";
       case WAIT_REASON_NOT_BEFORE ->
           "It must not be sent before " + RoundedTime.getNotBefore(request) + ".";
       case WAIT_REASON_RATE_LIMIT ->
