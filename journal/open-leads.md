@@ -11,7 +11,6 @@ Model testers named these. None is reproduced on real processes unless it says s
 | Audit and chaos | [The long runs](audit.md#runs-22-to-24-on-oversubscribed-cores) failed on oversubscribed cores. All three scenarios and the four chaos seeds then passed with a higher priority. A starved mock is the likely but unproved cause of 10 wrong effects and 12 floods. The audit's mocks cannot tell how long a request waited in the kernel |
 | Repin | `providers repin` moves every outdated doubt of an account, also those that began under a secret of another account. A [restore](withheld-work.md) no longer calls for it |
 | Archive | The metadata's rules for it are in no simulation. Aborts do not wait for the check of old images |
-| Simulation | Rerun seed 1000100087 reports an `untrue note`: [a denial that raced with the rerun's copy](simulation-violations.md). No effect is repeated |
 | Workers | By reading: parked streams beyond a leader's budget are not retried while those within it keep failing. Beside a worker of 0.3.0, `auto_retry` is true although the retries wait |
 | Admission | One `deploy-production` on starved cores, which took 26 s, counted 3,439 refused appends. Their cause is not traced |
 | Chaos | Seed 55930762 failed once, because its processes exited on SIGHUP. It was not repeated |

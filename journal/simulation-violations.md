@@ -59,7 +59,14 @@ Production needs more doubts than a partition caches, at least 8,192 with the de
 
 Six more seeds failed in these ways on `94647d01`, and pass there with the fixes. With the fixes, 700 archive, 150 billing and 20,000 consensus seeds had no violation, and 250 rerun seeds had the next one.
 
-## Seed 1000100087: a denial that races with a rerun's copy (open)
+## Seed 1000100087: a denial that races with a rerun's copy
 The violation is `untrue note`, on `f179b70c`'s changes applied to a slightly earlier tree. An obligation expired without an attempt, and so did that of the rerun that replaced it. After a restore the operator denied both, and resubmitted the second.
-The copy was fulfilled 80 ms before the denial of the first was committed. The note is true of its own obligation and key, and the work took effect once. The checker counts the work under any key.
-The simulated operator denies only work that is absent, so its request must have been in flight. It is undecided whether the cluster should refuse a denial of a replaced obligation, or the checker should judge a denial by when it was sent. Neither was changed.
+The copy was fulfilled 80 ms before the denial of the first was committed. That denial was true when the operator sent it. The work took effect once.
+
+| Option | Result |
+|---|---|
+| The checker judges a denial by when it was sent | By reading: the stream would keep a note that the provider has this work under no key, behind the outcome that disproves it |
+| Refuse every denial of a replaced obligation | By reading: a second rerun needs it, and so does one whose predecessor recorded no obligation |
+| **Refuse it while the rerun's work is known to be fulfilled, or is new work without a proof of absence** | The seed passes with the checker unchanged. An open copy counts, because its effect precedes its outcome |
+
+A resubmitted obligation needed no such rule: it requires no denial, and accepts none once its absence is known.

@@ -239,6 +239,32 @@ class RestoreDecisionTest extends RestoreTestBase {
     assertThat(dismissObligation(FIRST).hasError()).isTrue();
   }
 
+  /** The operator checked the provider before the copy was sent, and the denial arrives late. */
+  @ParameterizedTest
+  @CsvSource({"open, false", "fulfilled, false", "cancelled, true"})
+  void deniesAReplacedObligationOnlyIfTheCopyOfItsRerunHadNoEffect(
+      String copyState, boolean isAccepted) {
+    recordCancelledObligation();
+    deployVersion(2);
+    runAction(BULK_ACTION_RERUN);
+    runWorker();
+    long rerunOffset = listOffsets(ObligationFilter.OBLIGATION_FILTER_OPEN).getFirst();
+    runAction(BULK_ACTION_CANCEL);
+    recordRestore();
+    denyObligation(rerunOffset);
+    long copyOffset = resubmitObligation(rerunOffset).getObligation().getOffset();
+    if (copyState.equals("fulfilled")) {
+      resumeProvider();
+    } else if (copyState.equals("cancelled")) {
+      runAction(BULK_ACTION_CANCEL);
+    }
+
+    String error = resolveObligation(FIRST, DENIAL).getError().getMessage();
+
+    assertThat(getObligation(FIRST).getNotesCount()).isEqualTo(isAccepted ? 1 : 0);
+    assertThat(error.contains("by the one at offset " + copyOffset)).isEqualTo(!isAccepted);
+  }
+
   @Test
   void eventWithoutAnObligationToDenyIsNotRerun() {
     code = (event, output) -> {};

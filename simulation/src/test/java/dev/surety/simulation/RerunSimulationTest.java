@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.surety.simulation.cluster.SimulatedCluster;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RerunSimulationTest {
   @Test
@@ -17,8 +19,9 @@ class RerunSimulationTest {
     assertThat(rerunCount).isGreaterThan(100);
   }
 
-  @Test
-  void reportsNoDenialOfWorkThatARerunHasDone() {
-    assertThat(SimulatedCluster.runSeed(1000000277).counts()).containsKey("rerun/obligation");
+  @ParameterizedTest
+  @ValueSource(longs = {1000000277, 1000100087})
+  void reportsNoDenialOfWorkThatARerunHasDone(long seed) {
+    assertThat(SimulatedCluster.runSeed(seed).counts()).containsKey("rerun/obligation");
   }
 }

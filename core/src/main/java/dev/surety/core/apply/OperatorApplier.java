@@ -14,6 +14,7 @@ import dev.surety.core.processor.TimerApplier;
 import dev.surety.core.replay.ForgottenRecords;
 import dev.surety.core.replay.RestoredDoubts;
 import dev.surety.core.replay.UnnamedFailures;
+import dev.surety.core.rerun.RerunRules;
 import dev.surety.core.rerun.ResubmitRules;
 import dev.surety.core.restore.RestorePolicy;
 import dev.surety.core.state.CommandResult;
@@ -116,6 +117,13 @@ final class OperatorApplier {
         return rejectAsConflict(
             "The provider's evidence, in the obligation's notes, contradicts this outcome");
       }
+      long replacementOffset = findReplacementAgainstDenial(offset, outcome);
+      if (replacementOffset >= 0) {
+        return rejectAsConflict(
+            ("A rerun has replaced the obligation by the one at offset %d, which took effect or"
+                    + " still may. A denial is accepted once that has provably had no effect")
+                .formatted(replacementOffset));
+      }
       appendAction(createAction("resolve").setObligationOffset(offset));
       OutcomeResolutions.appendNote(stream, offset, outcome);
       OutcomeResolutions.finishManualResolution(
@@ -139,6 +147,19 @@ final class OperatorApplier {
       ObligationWriter.settleObligation(stream, offset, obligation, outcome);
     }
     return new CommandResult.Applied(List.of(offset));
+  }
+
+  /**
+   * A denial covers the work under every key, and a rerun's can start after the operator's check.
+   */
+  private long findReplacementAgainstDenial(long offset, Outcome finding) {
+    if (!OutcomeResolutions.deniesEffect(finding)
+        || !OutcomeResolutions.requiresDenial(stream.state, stream.keys, offset)) {
+      return -1;
+    }
+    ObligationRecorded recorded = getRecorded(offset);
+    return new RerunRules(stream, recorded.getProcessorId())
+        .findReplacementWithEffect(recorded, offset);
   }
 
   private CommandResult dismissObligation(long offset) {

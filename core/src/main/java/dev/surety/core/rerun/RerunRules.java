@@ -19,6 +19,7 @@ import dev.surety.protocol.RerunEvent;
 import dev.surety.protocol.RerunMark;
 import dev.surety.protocol.Rule;
 import dev.surety.protocol.StreamRecord;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -141,6 +142,46 @@ public final class RerunRules {
     return mark != null && offset < mark.getReplacedUntilOffset();
   }
 
+  /**
+   * Returns the offset of an obligation or copy of the rerun that has replaced the one at {@code
+   * offset}, if it has an effect or may have got one since the last lossy recovery. Otherwise -1.
+   */
+  public long findReplacementWithEffect(ObligationRecorded replaced, long offset) {
+    RerunMark mark = findMark(replaced.getSourceOffset());
+    if (mark == null || offset >= mark.getReplacedUntilOffset()) {
+      return -1;
+    }
+    return mark.getObligationOffsetsList().stream()
+        .filter(firstOffset -> firstOffset >= mark.getReplacedUntilOffset())
+        .flatMap(firstOffset -> listChainOffsets(firstOffset).stream())
+        .filter(this::mayHaveEffectInThisHistory)
+        .findFirst()
+        .orElse(-1L);
+  }
+
+  /** Returns {@code firstOffset}, and then the offset of each resubmitted copy. */
+  private List<Long> listChainOffsets(long firstOffset) {
+    List<Long> offsets = new ArrayList<>(List.of(firstOffset));
+    while (getRecorded(offsets.getLast()).hasResubmittedAsOffset()) {
+      offsets.add(getRecorded(offsets.getLast()).getResubmittedAsOffset());
+    }
+    return offsets;
+  }
+
+  private ObligationRecorded getRecorded(long offset) {
+    return stream.state.getRecord(stream.keys, offset).getObligationRecorded();
+  }
+
+  private boolean mayHaveEffectInThisHistory(long offset) {
+    StreamRecord record = stream.state.getRecord(stream.keys, offset);
+    ObligationRecorded recorded = record.getObligationRecorded();
+    if (predatesLoss(record)) {
+      return recorded.hasSettledOffset()
+          && OutcomeResolutions.isKnownToBeFulfilled(stream, recorded);
+    }
+    return !recorded.hasSettledOffset() || !OutcomeResolutions.isAbsenceProven(stream, recorded);
+  }
+
   /** Returns the obligations of every run of {@code event}, without their resubmitted copies. */
   public List<Long> listObligationOffsets(RerunEvent event) {
     return loadMark(event).getObligationOffsetsList();
@@ -164,8 +205,7 @@ public final class RerunRules {
   /** Checks the obligation at {@code firstOffset} and the chain of its resubmitted copies. */
   private @Nullable Refusal findPossibleEffect(long firstOffset) {
     for (long offset = firstOffset; ; ) {
-      ObligationRecorded recorded =
-          stream.state.getRecord(stream.keys, offset).getObligationRecorded();
+      ObligationRecorded recorded = getRecorded(offset);
       if (!recorded.hasSettledOffset()) {
         return new Refusal("open", offset);
       }

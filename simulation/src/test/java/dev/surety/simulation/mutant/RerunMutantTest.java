@@ -39,6 +39,13 @@ class RerunMutantTest extends MutantTest {
             "false",
             simulation),
         new Mutant(
+            "DENIAL_IGNORES_THE_RERUN",
+            "core.apply.OperatorApplier",
+            "replacementOffset >= 0",
+            "false",
+            Detector.runTest(
+                "core.RestoreDecisionTest#deniesAReplacedObligationOnlyIfTheCopyOfItsRerunHadNoEffect")),
+        new Mutant(
             "COMMIT_TRUSTS_THE_MARK",
             "core.rerun.RerunApplier",
             "refusal != null",
