@@ -18,7 +18,7 @@ in the API of 0.3.0. Every message is from a run of that patch. Every test in th
 | 7. A rollback to a forgotten build | `TimerOwnershipTest.protectsTimersAndFieldsOfABuildWhoseOrderThePartitionCannotKnow`, case `restore` | Old, in `MixedCodeTest` | `rolled_back`: `Expecting value to be true but was false` |
 | 8. A late record reverses two builds | The same, case `late record` | Old, and port | Order `[2L, 1L]`, not `[1L, 2L]`. `rolled_back` is false |
 | 9. A missed rolling deploy | The same, case `missed rolling deploy` | Old, and port | The same two failures |
-| 10. Simulated deploys reverse builds | `SimulationTest.needsNoOrderOfBuilds`, **with other histories** | Old `BuildOrderSimulationTest` | `seed 25476: older build counts as newer` |
+| 10. Simulated deploys reverse builds | The same, cases `restarted worker` and `missed rolling deploy`. `SimulationTest.needsNoOrderOfBuilds` | Port. Old `BuildOrderSimulationTest` | `rolled_back` is false. `seed 25476: older build counts as newer` |
 | 11. A bare 202 | `HttpConnectorTest.takesNoBareAcceptanceForAFinishedEffect` | Old, the same name | `"APPLIED" not to be equal to: "APPLIED"` |
 | 12. An omitted empty string or list | `OmittedValueTest.keepsAnEmptyStringOrList` | Old `keepsOrRefuses*` | `note=null, scopes=null`, not `note=, scopes=[]` |
 | 13. An initial value that changes | `OmittedValueTest.keepsAnInitialValueThatDependsOnTheDate` | Old, the same code | `expected: 2027-01-01 but was: 2027-01-02` |
@@ -34,8 +34,9 @@ in the API of 0.3.0. Every message is from a run of that patch. Every test in th
 | W9. A finding reaches nobody | `LaterFindingTest.reportsEachChangeOnceToEveryReaderOfAnEarlierResult`, `onlyADismissalTakesAnUnknownOutcomeOffTheListWithoutAFinding`, `FindingTest` | Port of the first two | `[fulfilled feed entries] expected: 1 but was: 0`. `[worklist size] expected: 1L but was: 0L` |
 
 ## What the comparison found
-- **Item 10 has no test with the same trigger.** The seeds are the same, but they draw other deploys, and the checker that failed is deleted with the order of builds. The cause was never traced.
-  The evidence is indirect: no code for new entries orders builds, and the simulation checks fields, timers and rebuilds instead.
+- **Item 10's seeds draw other deploys today,** so its 14 seeds were traced on 0.3.0, by printing each deploy and each command that lists builds. All fail there, and all have one cause:
+  a partition's log got the workers' report of the newer build before that of the older one, and both before the configuration with the true order. 0.3.0 never reordered builds that it knew.
+  In 9 seeds, among them 25476, the reported worker of the older build had started again after the newer one's. That is the case `restarted worker`. In the other 5, the reports arrived out of order, which is item 9.
 - **Item 2 is closed only for images at feature version 3.** Older images still start without the pause, as [the guarantees](../docs/guarantees.md) say. Its two tests meet at a flag in the configuration: neither starts a real image and counts effects.
 - **Items 7 to 9** test a worker of 0.3.0, which needs `rolled_back`. A new worker uses no order, and `RollbackStateTest` covers it with builds of one version. Item 7 also named a build from before feature version 2
   and one that 8 others follow. Neither release's test in the table has those histories.
@@ -49,4 +50,3 @@ Outside the journal, no file names `BuildRecorder`, `NewerTimerRun`, `SourceStat
 ## Not run
 - No real process, on either build: `StateDeployIT`, `ParkedStreamIT`, `ProviderRepliesIT` and the console's test of W9 were not run. The ports of W5 and W7 end at the connector's reply or request, before an outcome.
 - W9's event for the processor and its console headline, on 0.3.0.
-- The 13 other seeds of item 10, on 0.3.0.

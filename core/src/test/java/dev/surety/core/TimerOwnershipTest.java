@@ -138,7 +138,7 @@ class TimerOwnershipTest extends BuildTestBase {
 
   /** Release 0.3.0 took the second build for the older one in each of these histories. */
   @ParameterizedTest
-  @ValueSource(strings = {"restore", "late record", "missed rolling deploy"})
+  @ValueSource(strings = {"restore", "late record", "missed rolling deploy", "restarted worker"})
   void protectsTimersAndFieldsOfABuildWhoseOrderThePartitionCannotKnow(String history) {
     Worker first = new Worker(1, 0, 1, createCounter(1)).removeDeclarations();
     Worker second = new Worker(1, 0, 2, createCounter(2)).removeDeclarations().setTimer("fee");
@@ -148,6 +148,14 @@ class TimerOwnershipTest extends BuildTestBase {
       changeConfiguration(next -> next.setRecoveryCount(1));
     } else if (history.equals("late record")) {
       listClusterBuilds(2, 1);
+    } else if (history.equals("restarted worker")) {
+      // Simulation seed 25476 of 0.3.0: a new leader finds both builds before the configuration
+      // that lists them, and the worker of the first has started again after that of the second.
+      fixture.partition.stopLeading();
+      connectWorker(second);
+      connectWorker(first);
+      fixture.changeLeader();
+      listClusterBuilds(1, 2);
     } else {
       connectWorker(second);
       connectWorker(first);
