@@ -141,6 +141,7 @@ final class ResumeMeter {
         storm.getRun().getRefusedCount()
             + background.getRun().getRefusedCount()
             - earlierRefusedCount);
+    timeline.set("background_refusals", Reports.toJson(background.getRun().getRefusalCounts()));
     report.put("stream_count", streamCount);
     new StormPhases(killMicros, listProbes(storm, isHeld)).writeTo(timeline, readWorkerLogs());
     if (report.path("resume_max_ms").isNumber()) {
