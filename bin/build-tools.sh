@@ -1,6 +1,12 @@
 # Sourced by the scripts in this directory, which set repository_root.
 source "$repository_root/cli/src/main/distribution/bin/find-java.sh"
 
+# The languages other than Java. docs/testing.md describes the scripts in sdks/LANGUAGE.
+sdks=()
+for sdk_script in "$repository_root"/sdks/*/build; do
+  if [[ -x $sdk_script ]]; then sdks+=("$(basename "${sdk_script%/*}")"); fi
+done
+
 # Runs Maven on a JDK 25 in the repository's root.
 run_maven() {
   find_java_home javac || return

@@ -1,7 +1,7 @@
 # The phases of bin/test, which sets core_count and SURETY_SEED.
 
 # Each list starts with its longest phases. Every Maven module with unit tests is a phase.
-slow_phases=(processes repro mutants package console console-firefox lint vendor-sdks audit format)
+slow_phases=(processes repro mutants package "${sdks[@]/#/sdk-}" console console-firefox lint vendor-sdks audit format)
 unit_phases=(node simulation raft core)
 for pom in "$repository_root"/*/pom.xml; do
   module=$(basename "${pom%/*}")
@@ -105,6 +105,16 @@ test_package() {
   check_links installation/surety-*/{,docs/}*.md
 }
 
+# Takes the language. Its SDK is built and tested in a copy of the distribution, outside the checkout.
+test_sdk() {
+  work_directory=$(mktemp -d)
+  trap 'rm -rf "$work_directory"' EXIT
+  export SURETY_HOME=$work_directory/surety
+  cp -Rp cli/target/surety "$SURETY_HOME"
+  "sdks/$1/build" "$SURETY_HOME/sdks/$1"
+  "sdks/$1/test"
+}
+
 # Takes Markdown files, whose relative links must all exist.
 check_links() {
   local page link status=0
@@ -156,6 +166,7 @@ execute_phase() {
     console-firefox) npm run test:console:firefox ;;
     vendor-sdks | audit) npm run "test:$1" ;;
     package) test_package ;;
+    sdk-*) test_sdk "${1#sdk-}" ;;
     mutants)
       lower_priority
       run_unit_tests simulation -name '*MutantTest.java'

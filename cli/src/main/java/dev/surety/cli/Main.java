@@ -72,6 +72,7 @@ public final class Main {
     commands.put("mock-providers", MockProvidersCommand::new);
     commands.put("chaos", ChaosCommand::new);
     commands.put("worker-conformance", WorkerConformanceCommand::new);
+    commands.put("test-kit", TestKitCommand::new);
     return commands;
   }
 

@@ -14,18 +14,19 @@ import dev.surety.protocol.ClusterConfiguration;
 import dev.surety.protocol.Command;
 import dev.surety.protocol.CommandBatch;
 import dev.surety.protocol.Delivery;
+import dev.surety.protocol.DeliveryResult;
 import dev.surety.protocol.FlushedChanges;
 import dev.surety.protocol.PartitionRequest;
 import dev.surety.protocol.PartitionResponse;
 import dev.surety.protocol.RecordFailure;
 import dev.surety.protocol.Sender;
 import dev.surety.protocol.WorkerHello;
-import dev.surety.worker.host.HostRunner;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The production partition as the only replica, with one worker, on virtual time. */
@@ -34,6 +35,9 @@ final class MemoryNode implements LeaderLog, PeerGateway {
   private static final PartitionSettings SETTINGS =
       new PartitionSettings(Duration.ofDays(1), Duration.ofDays(1), () -> false)
           .withBackfillPace(new PartitionSettings.BackfillPace(1000, Duration.ZERO));
+
+  /** A worker in any language: its declarations, and the function that runs a delivery. */
+  record Worker(WorkerHello hello, Function<Delivery, DeliveryResult> runDelivery) {}
 
   private final VirtualTime time;
   private final Partition partition;
@@ -56,11 +60,11 @@ final class MemoryNode implements LeaderLog, PeerGateway {
   }
 
   /** Replaces the worker and commits {@code configuration}, as a deploy does. */
-  void deploy(ClusterConfiguration configuration, HostRunner runner) {
+  void deploy(ClusterConfiguration configuration, Worker newWorker) {
     stopWorker();
     partition.offerConfiguration(configuration);
     advanceTime(Duration.ZERO);
-    worker = new MemoryWorker(runner);
+    worker = new MemoryWorker(newWorker);
     partition.addWorker(worker);
   }
 
@@ -142,23 +146,21 @@ final class MemoryNode implements LeaderLog, PeerGateway {
   }
 
   private final class MemoryWorker implements WorkerLink {
-    private final HostRunner runner;
-    private final WorkerHello hello;
+    private final Worker code;
 
-    MemoryWorker(HostRunner runner) {
-      this.runner = runner;
-      hello = runner.createHello("test");
+    MemoryWorker(Worker code) {
+      this.code = code;
     }
 
     @Override
     public WorkerHello getHello() {
-      return hello;
+      return code.hello();
     }
 
     @Override
     public void sendDeliveries(List<Delivery> deliveries) {
       for (Delivery delivery : deliveries) {
-        runSoon(() -> partition.handleDeliveryResult(this, runner.runDelivery(delivery)));
+        runSoon(() -> partition.handleDeliveryResult(this, code.runDelivery().apply(delivery)));
       }
     }
   }

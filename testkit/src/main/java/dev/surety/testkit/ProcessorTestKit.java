@@ -9,6 +9,7 @@ import dev.surety.protocol.Cause;
 import dev.surety.protocol.ClusterConfiguration;
 import dev.surety.protocol.ClusterMetadata;
 import dev.surety.protocol.DeliveredEvent;
+import dev.surety.protocol.EncodedAttributes;
 import dev.surety.protocol.FailurePage;
 import dev.surety.protocol.FailureView;
 import dev.surety.protocol.FeatureVersions;
@@ -26,6 +27,7 @@ import dev.surety.protocol.ProcessorDefinition;
 import dev.surety.protocol.ReadRequest;
 import dev.surety.protocol.ReadResponse;
 import dev.surety.protocol.ResolveDoubt;
+import dev.surety.protocol.StateEntry;
 import dev.surety.protocol.StreamRecord;
 import dev.surety.sdk.Event;
 import dev.surety.sdk.Finding;
@@ -46,9 +48,11 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs processors in memory, on the state machine, reconciler and host logic of production. Each
@@ -83,12 +87,12 @@ public final class ProcessorTestKit {
           .setConfiguration(
               ClusterConfiguration.newBuilder().setFeatureVersion(FeatureVersions.LATEST))
           .build();
-  private List<Supplier<? extends Processor>> factories = List.of();
+  private @Nullable Supplier<MemoryNode.Worker> workerFactory;
   private boolean failuresAllowed;
   private long configurationVersion;
   private long eventCount;
 
-  private ProcessorTestKit(Instant startTime) {
+  ProcessorTestKit(Instant startTime) {
     time = new VirtualTime(startTime);
     permits = new PausablePermits(time, name -> getProvider(name).isPaused());
     node =
@@ -134,16 +138,23 @@ public final class ProcessorTestKit {
 
   /** Appends an event with a fresh id and {@code data} as JSON, and returns its offset. */
   public long append(String stream, String type, Object data) {
+    return append(stream, createEventId(), type, data);
+  }
+
+  String createEventId() {
     String id;
     do {
       id = "event-" + ++eventCount;
     } while (usedIds.contains(id));
-    return append(stream, id, type, data);
+    return id;
   }
 
   /** Appends an event, unless the stream has one with {@code id}, and returns its offset. */
   public long append(String stream, String id, String type, Object data) {
-    byte[] json = Json.encodeData("data", data);
+    return appendJson(stream, id, type, Json.encodeData("data", data));
+  }
+
+  long appendJson(String stream, String id, String type, byte[] json) {
     DataDepth.checkDepth(json);
     AppendRequest request =
         AppendRequest.newBuilder()
@@ -176,7 +187,7 @@ public final class ProcessorTestKit {
 
   /** Replaces the worker: every host is evicted, and every processor is a new instance. */
   public void evict() {
-    deploy(factories);
+    deployWorker(Objects.requireNonNull(workerFactory));
   }
 
   /** Stops the worker. Events wait for the next {@link #deploy(List)} or {@link #evict}. */
@@ -194,14 +205,24 @@ public final class ProcessorTestKit {
    * except that a rollback takes no time. Each class counts as a build of its own.
    */
   public void deploy(List<Supplier<? extends Processor>> newFactories) {
+    List<Supplier<? extends Processor>> factories = List.copyOf(newFactories);
+    deployWorker(() -> createWorker(factories));
+  }
+
+  private static MemoryNode.Worker createWorker(List<Supplier<? extends Processor>> factories) {
     List<LoadedProcessor> processors =
-        newFactories.stream()
+        factories.stream()
             .map(factory -> LoadedProcessor.of(factory.get()).withRequiredTimerNames())
             .map(loaded -> loaded.withBuildId(loaded.processor().getClass().getName().hashCode()))
             .toList();
     var runner = new HostRunner(processors, new StateCache(Long.MAX_VALUE));
-    registerProcessors(processors.stream().map(LoadedProcessor::definition).toList());
-    factories = List.copyOf(newFactories);
+    return new MemoryNode.Worker(runner.createHello("test"), runner::runDelivery);
+  }
+
+  void deployWorker(Supplier<MemoryNode.Worker> factory) {
+    MemoryNode.Worker worker = factory.get();
+    registerProcessors(worker.hello().getProcessorsList());
+    workerFactory = factory;
     node.deploy(
         ClusterConfiguration.newBuilder()
             .setFeatureVersion(FeatureVersions.LATEST)
@@ -210,12 +231,19 @@ public final class ProcessorTestKit {
             .addAllProviders(providers.values().stream().map(FakeProvider::getDefinition).toList())
             .addAllProcessors(metadata.getConfiguration().getProcessorsList())
             .build(),
-        runner);
+        worker);
     advanceTime(Duration.ZERO);
   }
 
   /** Returns a value of a processor's committed state in a stream. */
   public <T> Optional<T> getState(String stream, String processorId, StateKey<T> key) {
+    return listStateEntries(stream, processorId).stream()
+        .filter(entry -> entry.getKey().equals(key.name()))
+        .findFirst()
+        .map(entry -> key.decodeValue(entry.getValueJson().toByteArray()));
+  }
+
+  List<StateEntry> listStateEntries(String stream, String processorId) {
     List<String> ids =
         metadata.getConfiguration().getProcessorsList().stream()
             .map(ProcessorDefinition::getId)
@@ -225,19 +253,18 @@ public final class ProcessorTestKit {
           "processorId: expected one of " + ids + ", actual " + processorId);
     }
     var request = GetStreamRequest.newBuilder().setStateProcessorId(processorId);
-    return node
-        .sendRequest(createRequest(stream).setGetStream(request))
-        .getStream()
-        .getStateList()
-        .stream()
-        .filter(entry -> entry.getKey().equals(key.name()))
-        .findFirst()
-        .map(entry -> key.decodeValue(entry.getValueJson().toByteArray()));
+    return node.sendRequest(createRequest(stream).setGetStream(request)).getStream().getStateList();
   }
 
   /** Returns the whole stream, with emitted events and the runtime's own. */
   public List<Event> getEvents(String stream) {
-    List<Event> events = new ArrayList<>();
+    return listDeliveredEvents(stream).stream()
+        .<Event>map(event -> new HostEvent(stream, event))
+        .toList();
+  }
+
+  List<DeliveredEvent> listDeliveredEvents(String stream) {
+    List<DeliveredEvent> events = new ArrayList<>();
     ReadResponse page;
     do {
       var request = ReadRequest.newBuilder().setFromOffset(events.size()).setLimit(PAGE_SIZE);
@@ -249,7 +276,7 @@ public final class ProcessorTestKit {
                 .setTimeMs(record.hasOriginTimeMs() ? record.getOriginTimeMs() : record.getTimeMs())
                 .setEvent(RecordEvents.toEvent(stream, events.size(), record))
                 .build();
-        events.add(new HostEvent(stream, event));
+        events.add(EncodedAttributes.decodeDeliveredEvent(event));
       }
     } while (events.size() < page.getEndOffset());
     return events;
@@ -383,7 +410,7 @@ public final class ProcessorTestKit {
     metadata = response.getMetadata();
   }
 
-  private FakeProvider getProvider(String name) {
+  FakeProvider getProvider(String name) {
     return Optional.ofNullable(providers.get(name)).orElseThrow();
   }
 

@@ -3,6 +3,7 @@ package dev.surety.harness.bench;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.surety.harness.bench.Scenario.Control;
+import dev.surety.harness.cluster.Sdk;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -147,6 +148,10 @@ public final class BenchCommand implements Callable<Integer> {
         && !scenario.name().equals(ResumeScenarios.PRODUCTION_NAME)) {
       throw new IllegalArgumentException(
           "--state-change: expected the scenario deploy-production, actual " + scenario.name());
+    }
+    if (!options.getSdk().equals(Sdk.JAVA) && !scenario.name().contains("deploy")) {
+      throw new IllegalArgumentException(
+          "--sdk: expected a scenario with deploy in its name, actual " + scenario.name());
     }
     if (options.neighbors != null && !scenario.name().equals(NoisyNeighborScenario.NAME)) {
       throw new IllegalArgumentException(

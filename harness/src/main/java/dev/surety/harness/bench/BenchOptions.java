@@ -1,6 +1,7 @@
 package dev.surety.harness.bench;
 
 import dev.surety.harness.chaos.GrayFault;
+import dev.surety.harness.cluster.Sdk;
 import dev.surety.harness.load.BalsaWorkload;
 import java.net.URI;
 import java.nio.file.Files;
@@ -46,6 +47,9 @@ final class BenchOptions {
 
   @Option(names = "--workers", paramLabel = "COUNT", description = "Worker count.")
   int workerCount = 2;
+
+  @Option(names = "--sdk", paramLabel = "LANGUAGE", description = Sdk.OPTION_DESCRIPTION)
+  String sdkName = Sdk.JAVA.name();
 
   @Option(
       names = "--tls",
@@ -208,6 +212,10 @@ final class BenchOptions {
       description = "For an existing cluster: a shell command that sends SIGCONT to that worker.")
   @Nullable String resumeCommand;
 
+  Sdk getSdk() {
+    return new Sdk(sdkName);
+  }
+
   boolean usesExistingCluster() {
     return nodeUrls != null || clusterDirectory != null;
   }
@@ -239,6 +247,10 @@ final class BenchOptions {
     requirePositive("--rate", eventsPerSecond);
     requirePositive("--streams", streamCount);
     requirePositive("--history-events", historyEventCount);
+    if (!getSdk().equals(Sdk.JAVA) && usesExistingCluster()) {
+      throw new IllegalArgumentException(
+          "--sdk applies to a fresh cluster, not to an existing one");
+    }
     if (tls && usesExistingCluster()) {
       throw new IllegalArgumentException(
           "--tls applies to a fresh cluster. For an existing one, use https URLs and --ca-file");

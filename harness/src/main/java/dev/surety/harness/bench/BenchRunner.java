@@ -139,6 +139,7 @@ final class BenchRunner {
         .put("worker_count", status.path("workers").size())
         .put("partition_count", status.path("partitions").size());
     if (installation != null) {
+      settings.put("sdk", options.sdkName);
       settings.put("distribution", installation.getSource().toString());
       recordCommand("node", testbed.getCluster().getNodes().getFirst());
       recordCommand("worker", testbed.getCluster().getWorkers().getFirst());
@@ -167,6 +168,7 @@ final class BenchRunner {
                 Objects.requireNonNull(installation).getExamplesJar(),
                 options.tls));
     directory.setCluster(cluster);
+    cluster.setSdk(options.getSdk());
     if (options.tls) {
       cluster.getMocks().enableTls();
     }

@@ -8,6 +8,7 @@ import dev.surety.harness.cluster.ClusterClient;
 import dev.surety.harness.cluster.Directories;
 import dev.surety.harness.cluster.LocalCluster;
 import dev.surety.harness.cluster.PortRange;
+import dev.surety.harness.cluster.Sdk;
 import dev.surety.harness.load.BalsaWorkload;
 import dev.surety.harness.provider.MockProviders;
 import java.io.IOException;
@@ -112,6 +113,9 @@ public final class ChaosCommand implements Callable<Integer> {
       description = "The wire formats to test. Default: mock.")
   ProviderSet providerSet = ProviderSet.MOCK;
 
+  @Option(names = "--sdk", paramLabel = "LANGUAGE", description = Sdk.OPTION_DESCRIPTION)
+  String sdkName = Sdk.JAVA.name();
+
   @Option(
       names = "--rate",
       paramLabel = "N",
@@ -199,6 +203,10 @@ public final class ChaosCommand implements Callable<Integer> {
       throw new ParameterException(
           spec.commandLine(), "omit --archive: a run does not configure the cluster of --nodes");
     }
+    if (existing != null && !sdkName.equals(Sdk.JAVA.name())) {
+      throw new ParameterException(
+          spec.commandLine(), "omit --sdk: a run starts no worker for the cluster of --nodes");
+    }
     if (reportFile != null && !Files.isDirectory(reportFile.toAbsolutePath().resolveSibling("."))) {
       throw new ParameterException(
           spec.commandLine(), "--report: the directory of " + reportFile + " does not exist");
@@ -227,6 +235,7 @@ public final class ChaosCommand implements Callable<Integer> {
           new ChaosRun(options, timeline, findings).execute(target, schedule, directory);
       Map<String, Object> report = verdict.toReport();
       report.put("seed", seed);
+      report.put("sdk", sdkName);
       report.put("duration_ms", duration.toMillis());
       report.put("fault_counts", schedule.getInjectionCounts());
       report.put("unavailable_faults", unavailable);
@@ -247,7 +256,9 @@ public final class ChaosCommand implements Callable<Integer> {
     if (existing == null) {
       PortRange ports = basePort == null ? PortRange.findFreeRange() : new PortRange(basePort);
       String url = LocalCluster.resolveArchiveUrl(archiveUrl, directory);
-      return new LocalTarget(options, faults, url, directory, ports, timeline, findings);
+      var target = new LocalTarget(options, faults, url, directory, ports, timeline, findings);
+      target.setSdk(new Sdk(sdkName));
+      return target;
     }
     String token = Files.readString(existing.tokenFile).strip().lines().findFirst().orElse("");
     return new ExistingTarget(

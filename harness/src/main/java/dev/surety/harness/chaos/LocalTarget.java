@@ -8,6 +8,7 @@ import dev.surety.harness.cluster.ClusterOptions;
 import dev.surety.harness.cluster.LocalCluster;
 import dev.surety.harness.cluster.ManagedProcess;
 import dev.surety.harness.cluster.PortRange;
+import dev.surety.harness.cluster.Sdk;
 import dev.surety.harness.provider.MockProviders;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -81,6 +82,10 @@ final class LocalTarget implements ChaosTarget {
       cluster.getMocks().setMaxSenderPause(MAX_SENDER_PAUSE);
     }
     workerFaults = new WorkerFaults(cluster.getWorkers(), timeline, findings);
+  }
+
+  void setSdk(Sdk sdk) {
+    cluster.setSdk(sdk);
   }
 
   @Override

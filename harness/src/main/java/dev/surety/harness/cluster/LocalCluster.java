@@ -43,6 +43,7 @@ public final class LocalCluster implements AutoCloseable {
   private final List<ManagedProcess> auxiliaries = new CopyOnWriteArrayList<>();
   private final Map<Integer, Integer> listenPorts = new HashMap<>();
   private final @Nullable MockProcess mocks;
+  private Sdk sdk = Sdk.JAVA;
   private boolean closed;
 
   /** Prepares the directory and the commands. Starts nothing. */
@@ -296,6 +297,12 @@ public final class LocalCluster implements AutoCloseable {
     return node;
   }
 
+  /** Makes every worker, also a later one, run the example processors of {@code value}. */
+  public synchronized void setSdk(Sdk value) {
+    sdk = value;
+    workers.forEach(worker -> worker.getSpec().setSdk(value));
+  }
+
   /** Adds a worker with default options, without starting it. */
   public synchronized ManagedProcess addWorker() {
     Path jar = options.processorsJar();
@@ -307,7 +314,8 @@ public final class LocalCluster implements AutoCloseable {
             .setOption(
                 "--nodes", client.getNodeUrls().stream().map(URI::toString).collect(joining(",")))
             .setOption("--token-file", directory.getTokenFile())
-            .setOption("--processors", jar.toAbsolutePath());
+            .setOption("--processors", jar.toAbsolutePath())
+            .setSdk(sdk);
     Path caFile = getCaFile();
     if (caFile != null) {
       spec.setOption("--ca-file", caFile);

@@ -15,6 +15,7 @@ public final class ProcessSpec {
   private @Nullable String cores;
   private int descriptorLimit;
   private @Nullable Path home;
+  private Sdk sdk = Sdk.JAVA;
 
   public ProcessSpec(String subcommand) {
     this.subcommand = subcommand;
@@ -56,6 +57,16 @@ public final class ProcessSpec {
     return this;
   }
 
+  /** Makes a worker run the examples of {@code value}. Only Java's takes {@code --processors}. */
+  ProcessSpec setSdk(Sdk value) {
+    sdk = value;
+    int index = arguments.indexOf("--processors");
+    if (index >= 0 && !sdk.equals(Sdk.JAVA)) {
+      arguments.subList(index, index + 2).clear();
+    }
+    return this;
+  }
+
   public ProcessSpec addPreloadLibrary(Path library) {
     environment.merge("LD_PRELOAD", library.toString(), (first, second) -> first + ":" + second);
     return this;
@@ -86,8 +97,12 @@ public final class ProcessSpec {
     if (cores != null) {
       command.addAll(List.of("taskset", "-c", cores));
     }
-    command.add((home == null ? getHome() : home).resolve("bin/surety").toString());
-    command.add(subcommand);
+    Path distribution = home == null ? getHome() : home;
+    if (sdk.equals(Sdk.JAVA)) {
+      command.addAll(List.of(distribution.resolve("bin/surety").toString(), subcommand));
+    } else {
+      command.add(sdk.findWorkerProgram(distribution).toString());
+    }
     command.addAll(arguments);
     return command;
   }
