@@ -66,7 +66,7 @@ class CorruptReadTest {
         append,
         response -> {
           if (!response.hasError()) {
-            fixture.partition.getState().getRecord(new StreamKeys("s"), 1);
+            fixture.partition.getState().log.getRecord(new StreamKeys("s"), 1);
           }
         });
     fixture.partition.handleRequest(append, responses::add);

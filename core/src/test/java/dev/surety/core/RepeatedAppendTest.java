@@ -33,7 +33,7 @@ class RepeatedAppendTest {
 
     var keys = new StreamKeys("s");
     var state = fixture.partition.getState();
-    assertThat(state.getRecords(keys, 0, state.getHead(keys).getNextOffset(), Long.MAX_VALUE))
+    assertThat(state.log.getRecords(keys, 0, state.getHead(keys).getNextOffset(), Long.MAX_VALUE))
         .filteredOn(record -> record.hasEvent())
         .hasSize(expectedEventCount);
   }

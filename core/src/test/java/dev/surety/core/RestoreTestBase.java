@@ -150,7 +150,7 @@ abstract class RestoreTestBase extends OperatorTestBase {
     var keys = new StreamKeys(STREAM);
     PartitionState state = fixture.partition.getState();
     return LongStream.range(0, state.getHead(keys).getNextOffset())
-        .mapToObj(offset -> state.getRecord(keys, offset))
+        .mapToObj(offset -> state.log.getRecord(keys, offset))
         .toList();
   }
 

@@ -107,7 +107,8 @@ class ResubmitTest extends OperatorTestBase {
 
   @Test
   void emittedEventHasTheTraceContext() {
-    Event emitted = fixture.partition.getState().getRecord(new StreamKeys(STREAM), 2).getEvent();
+    Event emitted =
+        fixture.partition.getState().log.getRecord(new StreamKeys(STREAM), 2).getEvent();
 
     assertThat(emitted.getAttributesMap()).isEqualTo(TRACE);
   }

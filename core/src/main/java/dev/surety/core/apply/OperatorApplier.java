@@ -184,7 +184,7 @@ final class OperatorApplier {
     if (!stream.state.isApplying(Rule.WITHHELD_WORK)
         || !isObligation(offset)
         || !policy.predatesLoss(
-            stream.state.getStoredRecord(stream.keys, offset).getRecoveryCount())) {
+            stream.state.log.getStoredRecord(stream.keys, offset).getRecoveryCount())) {
       return 0;
     }
     String provider = getRecorded(offset).getRequest().getProvider();
@@ -259,7 +259,7 @@ final class OperatorApplier {
     }
     appendAction(createAction("resubmit").setObligationOffset(offset));
     WithheldIndex.removeObligation(stream, offset);
-    StreamRecord record = stream.state.getRecord(stream.keys, offset);
+    StreamRecord record = stream.state.log.getRecord(stream.keys, offset);
     ObligationRecorded original = record.getObligationRecorded();
     StreamRecord source = stream.createRecord().build();
     String keyScope = "";
@@ -358,12 +358,12 @@ final class OperatorApplier {
   }
 
   private boolean isObligation(long offset) {
-    StreamRecord record = stream.state.findRecord(stream.keys, offset);
+    StreamRecord record = stream.state.log.findRecord(stream.keys, offset);
     return record != null && record.hasObligationRecorded();
   }
 
   private ObligationRecorded getRecorded(long offset) {
-    return stream.state.getRecord(stream.keys, offset).getObligationRecorded();
+    return stream.state.log.getRecord(stream.keys, offset).getObligationRecorded();
   }
 
   private OperatorAction.Builder createAction(String action) {
@@ -378,7 +378,7 @@ final class OperatorApplier {
         stream.appendRecord(stream.createRecord().setOperatorAction(action).build());
     if (action.hasObligationOffset() && !stream.state.isApplyingUnversionedEntry()) {
       StreamRecord.Builder record =
-          stream.state.getRecord(stream.keys, action.getObligationOffset()).toBuilder();
+          stream.state.log.getRecord(stream.keys, action.getObligationOffset()).toBuilder();
       record.getObligationRecordedBuilder().addDecisionOffsets(actionOffset);
       stream.replaceRecord(action.getObligationOffset(), record);
     }

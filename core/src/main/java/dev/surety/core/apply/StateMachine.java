@@ -21,6 +21,7 @@ import dev.surety.core.state.PartitionState;
 import dev.surety.core.state.StateObserver;
 import dev.surety.core.state.StreamWriter;
 import dev.surety.core.state.Table;
+import dev.surety.core.state.TrimmedException;
 import dev.surety.core.store.BaseStore;
 import dev.surety.core.stream.AppendApplier;
 import dev.surety.protocol.ClusterConfiguration;
@@ -173,46 +174,52 @@ public final class StateMachine {
 
   private CommandResult applyCommand(
       Command command, AppendApplier appends, StateObserver observer, TimeRange now) {
-    long nowMs = now.latestMs();
     var stream = new StreamWriter(state, command.getStream(), observer, now);
-    CommandResult result =
-        switch (command.getCommandCase()) {
-          case APPEND -> appends.applyAppend(stream, command.getAppend());
-          case COMMIT -> CheckpointApplier.applyCommit(stream, command.getCommit());
-          case RECORD_FAILURE -> FailureApplier.applyFailure(stream, command.getRecordFailure());
-          case RESET_STATE -> ResetApplier.applyReset(stream, command.getResetState());
-          case MERGE_STATE -> StateChunks.applyMerge(stream, command.getMergeState());
-          case START_ATTEMPT -> EffectApplier.applyStartAttempt(stream, command.getStartAttempt());
-          case RESERVE_SEND -> BarrierApplier.applyReserve(stream, command.getReserveSend());
-          case ADVANCE_EPOCH -> BarrierApplier.applyEpoch(state, command.getAdvanceEpoch(), nowMs);
-          case RECORD_EVIDENCE -> EffectApplier.applyEvidence(stream, command.getRecordEvidence());
-          case REVIEW_OBLIGATION ->
-              EffectApplier.applyReview(stream, command.getReviewObligation());
-          case INDEX_OBLIGATIONS ->
-              ObligationIndexes.applyPage(state, command.getIndexObligations(), observer, nowMs);
-          case FINISH_CLEANUP ->
-              CleanupApplier.applyFinishCleanup(stream, command.getFinishCleanup());
-          case RECORD_PROGRESS -> EffectApplier.applyProgress(stream, command.getRecordProgress());
-          case REQUEST_RERUN -> RerunApplier.applyRequest(stream, command.getRequestRerun());
-          case FIRE_TIMER -> TimerApplier.applyFire(stream, command.getFireTimer());
-          case OPERATOR -> new OperatorApplier(stream, command.getOperator()).applyRequest();
-          case CONFIGURE ->
-              ConfigurationApplier.applyConfiguration(state, command.getConfigure(), nowMs);
-          case SET_RUNNING_PROCESSORS ->
-              ConfigurationApplier.applyRunningProcessors(state, command.getSetRunningProcessors());
-          case RECORD_UPGRADE_BUILDS ->
-              UpgradeBuilds.applyBuilds(state, command.getRecordUpgradeBuilds());
-          case RECORD_BUILDS -> Builds.applyBuilds(state, command.getRecordBuilds());
-          case RECORD_CREDENTIALS ->
-              CredentialHistory.applyCredentials(state, command.getRecordCredentials());
-          case CONFIRM_CREDENTIALS ->
-              CredentialHistory.applyConfirmation(state, command.getConfirmCredentials());
-          case ADVANCE_BACKFILL ->
-              ConfigurationApplier.applyBackfill(
-                  state, command.getAdvanceBackfill(), observer, nowMs);
-          case COMMAND_NOT_SET -> throw EntryVersions.createUnknownCommandError();
-        };
+    CommandResult result;
+    try {
+      result = runApplier(command, stream, appends, observer);
+    } catch (TrimmedException e) {
+      result = e.toRejection(); // Appliers read what can be trimmed before their first change.
+    }
     stream.finish();
     return result;
+  }
+
+  private CommandResult runApplier(
+      Command command, StreamWriter stream, AppendApplier appends, StateObserver observer) {
+    long nowMs = stream.nowMs;
+    return switch (command.getCommandCase()) {
+      case APPEND -> appends.applyAppend(stream, command.getAppend());
+      case COMMIT -> CheckpointApplier.applyCommit(stream, command.getCommit());
+      case RECORD_FAILURE -> FailureApplier.applyFailure(stream, command.getRecordFailure());
+      case RESET_STATE -> ResetApplier.applyReset(stream, command.getResetState());
+      case MERGE_STATE -> StateChunks.applyMerge(stream, command.getMergeState());
+      case START_ATTEMPT -> EffectApplier.applyStartAttempt(stream, command.getStartAttempt());
+      case RESERVE_SEND -> BarrierApplier.applyReserve(stream, command.getReserveSend());
+      case ADVANCE_EPOCH -> BarrierApplier.applyEpoch(state, command.getAdvanceEpoch(), nowMs);
+      case RECORD_EVIDENCE -> EffectApplier.applyEvidence(stream, command.getRecordEvidence());
+      case REVIEW_OBLIGATION -> EffectApplier.applyReview(stream, command.getReviewObligation());
+      case INDEX_OBLIGATIONS ->
+          ObligationIndexes.applyPage(state, command.getIndexObligations(), observer, nowMs);
+      case FINISH_CLEANUP -> CleanupApplier.applyFinishCleanup(stream, command.getFinishCleanup());
+      case RECORD_PROGRESS -> EffectApplier.applyProgress(stream, command.getRecordProgress());
+      case REQUEST_RERUN -> RerunApplier.applyRequest(stream, command.getRequestRerun());
+      case FIRE_TIMER -> TimerApplier.applyFire(stream, command.getFireTimer());
+      case OPERATOR -> new OperatorApplier(stream, command.getOperator()).applyRequest();
+      case CONFIGURE ->
+          ConfigurationApplier.applyConfiguration(state, command.getConfigure(), nowMs);
+      case SET_RUNNING_PROCESSORS ->
+          ConfigurationApplier.applyRunningProcessors(state, command.getSetRunningProcessors());
+      case RECORD_UPGRADE_BUILDS ->
+          UpgradeBuilds.applyBuilds(state, command.getRecordUpgradeBuilds());
+      case RECORD_BUILDS -> Builds.applyBuilds(state, command.getRecordBuilds());
+      case RECORD_CREDENTIALS ->
+          CredentialHistory.applyCredentials(state, command.getRecordCredentials());
+      case CONFIRM_CREDENTIALS ->
+          CredentialHistory.applyConfirmation(state, command.getConfirmCredentials());
+      case ADVANCE_BACKFILL ->
+          ConfigurationApplier.applyBackfill(state, command.getAdvanceBackfill(), observer, nowMs);
+      case COMMAND_NOT_SET -> throw EntryVersions.createUnknownCommandError();
+    };
   }
 }

@@ -70,7 +70,7 @@ final class DeliveryReader {
       if (count == MAX_RECORD_COUNT || readBytes >= MAX_READ_BYTES) {
         return false;
       }
-      StreamRecord record = state.getRecord(keys, host.startSearchOffset - 1);
+      StreamRecord record = state.log.getRecord(keys, host.startSearchOffset - 1);
       if (RegistrationBounds.precedesRegistration(state, checkpoint.getProcessorId(), record)) {
         break;
       }
@@ -104,7 +104,7 @@ final class DeliveryReader {
         && readBytes < MAX_READ_BYTES) {
       long pageEndOffset = Math.min(endOffset, offset + maxEventCount - delivery.getEventsCount());
       for (StreamRecord record :
-          state.getRecords(keys, offset, pageEndOffset, MAX_READ_BYTES - readBytes)) {
+          state.log.getRecords(keys, offset, pageEndOffset, MAX_READ_BYTES - readBytes)) {
         readBytes += record.getSerializedSize();
         if (EventFilter.matches(processor, record)) {
           if (rerun.dependsOnCommit(record)) {

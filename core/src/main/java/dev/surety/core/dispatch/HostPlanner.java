@@ -217,7 +217,7 @@ final class HostPlanner {
     // Otherwise the delivery finds the blocker, which saves a read for each host.
     if (workers.getActiveBuilds().size() > 1
         && (checkpoint.hasFailure()
-            || state.getStoredRecord(keys, checkpoint.getCursor()).hasTimerFired())) {
+            || state.log.getStoredRecord(keys, checkpoint.getCursor()).hasTimerFired())) {
       DeliveryReader.Range range = readFirstEvent(build, Delivery.newBuilder());
       if (range.endOffset() == checkpoint.getCursor() && range.blocker() != null) {
         return planPark(build, range.blocker());

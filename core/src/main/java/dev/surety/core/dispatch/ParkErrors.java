@@ -29,7 +29,7 @@ final class ParkErrors {
       case FAILURE_REASON_UNDECLARED_TIMER ->
           Failures.UNDECLARED_TIMER_PREFIX
               + " \""
-              + state.getStoredRecord(keys, checkpoint.getCursor()).getTimerFired().getName()
+              + state.log.getStoredRecord(keys, checkpoint.getCursor()).getTimerFired().getName()
               + "\", and the running code does not declare it in timerNames. Deploy code that declares it, run"
               + " `surety processors deliver-timers` if the running code handles it, or skip it";
       case FAILURE_REASON_LOWER_STATE_VERSION ->

@@ -44,7 +44,7 @@ final class ProcessorLag {
     // The events that a rebuild replays were processed before.
     long offset = Math.max(checkpoint.getCursor(), checkpoint.getRebuildUntilOffset());
     return offset < checkpoint.getPendingEnd()
-        ? Math.max(0, context.getWallMs() - context.state().getRecord(keys, offset).getTimeMs())
+        ? Math.max(0, context.getWallMs() - context.state().log.getRecord(keys, offset).getTimeMs())
         : 0;
   }
 }

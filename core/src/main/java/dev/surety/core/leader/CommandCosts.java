@@ -34,8 +34,9 @@ public final class CommandCosts {
       case RESET_STATE -> nameBytes * command.getResetState().getSpilledKeysCount();
       case MERGE_STATE -> nameBytes * StateChunks.CHUNK_CHANGE_COUNT;
       case REVIEW_OBLIGATION ->
-          getSize(state.findStoredRecord(keys, command.getReviewObligation().getOffset()));
-      case OPERATOR -> getSize(state.findRecord(keys, getObligationOffset(command.getOperator())));
+          getSize(state.log.findStoredRecord(keys, command.getReviewObligation().getOffset()));
+      case OPERATOR ->
+          getSize(state.log.findRecord(keys, getObligationOffset(command.getOperator())));
       default -> 0;
     };
   }

@@ -261,7 +261,7 @@ public final class EffectApplier {
 
   /** A forced recovery reuses offsets and attempt numbers. An effect stays true for its key. */
   private static boolean matchesHistory(StreamWriter stream, RecordEvidence command) {
-    StreamRecord record = stream.state.findRecord(stream.keys, command.getOffset());
+    StreamRecord record = stream.state.log.findRecord(stream.keys, command.getOffset());
     return record != null
         && record.getObligationRecorded().getIdempotencyKey().equals(command.getIdempotencyKey())
         && (command.getRecoveryCount() == stream.state.getConfiguration().getRecoveryCount()

@@ -144,7 +144,7 @@ public final class ObligationWriter {
     stream.store.delete(stream.keys.createKey(Table.OPEN_OBLIGATIONS, offset));
     unlinkObligation(stream, obligation, outcome);
     stream.addOpenObligationCount(-1);
-    StreamRecord record = stream.state.getStoredRecord(stream.keys, offset);
+    StreamRecord record = stream.state.log.getStoredRecord(stream.keys, offset);
     ObligationRecorded recorded = record.getObligationRecorded();
     ObligationSettled.Builder settled =
         ObligationSettled.newBuilder()

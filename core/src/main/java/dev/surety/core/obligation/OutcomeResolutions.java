@@ -42,7 +42,8 @@ public final class OutcomeResolutions {
         || WithheldIndex.isListed(state, keys, offset)
         || requiresDenial(state, keys, offset)
         || (!state.isApplyingUnversionedEntry()
-            && listFindings(stream, state.getRecord(keys, offset).getObligationRecorded()).stream()
+            && listFindings(stream, state.log.getRecord(keys, offset).getObligationRecorded())
+                .stream()
                 .allMatch(finding -> finding.getCause() == Cause.CAUSE_OUTCOME_UNKNOWN));
   }
 
@@ -51,7 +52,7 @@ public final class OutcomeResolutions {
     if (state.getRestorePolicy().lossyCount() == 0 || !state.isApplying(Rule.WITHHELD_WORK)) {
       return false;
     }
-    StreamRecord record = state.getStoredRecord(keys, offset);
+    StreamRecord record = state.log.getStoredRecord(keys, offset);
     return state.getRestorePolicy().requiresDenial(record)
         && !isKnownToBeFulfilled(
             new StreamWriter(state, keys.getStream(), StateObserver.NONE, 0),
@@ -61,7 +62,7 @@ public final class OutcomeResolutions {
   /** Appends proof that the stream does not show yet as a note. */
   static CommandResult applyEvidenceAfterOutcome(
       StreamWriter stream, long offset, Evidence evidence) {
-    StreamRecord record = stream.state.findRecord(stream.keys, offset);
+    StreamRecord record = stream.state.log.findRecord(stream.keys, offset);
     if (record == null || !record.hasObligationRecorded()) {
       return CommandResult.STALE;
     }
@@ -167,7 +168,7 @@ public final class OutcomeResolutions {
 
   /** Appends what was learned about a settled obligation. Its outcome stays as it is. */
   public static void appendNote(StreamWriter stream, long offset, Outcome finding) {
-    StreamRecord.Builder record = stream.state.getRecord(stream.keys, offset).toBuilder();
+    StreamRecord.Builder record = stream.state.log.getRecord(stream.keys, offset).toBuilder();
     ObligationNote.Builder note =
         ObligationNote.newBuilder().setObligationOffset(offset).setFinding(finding);
     long noteOffset =
@@ -215,7 +216,7 @@ public final class OutcomeResolutions {
 
   /** Tells the processors of a denial, once an operator has decided against a resubmit. */
   static void reportDenial(StreamWriter stream, long offset) {
-    StreamRecord obligation = stream.state.getRecord(stream.keys, offset);
+    StreamRecord obligation = stream.state.log.getRecord(stream.keys, offset);
     ObligationNote last =
         listNotes(stream, obligation.getObligationRecorded()).getLast().getObligationNote();
     appendDescribedNote(
@@ -257,10 +258,10 @@ public final class OutcomeResolutions {
   private static void withdrawOpenCopy(StreamWriter stream, long originalOffset) {
     long offset = originalOffset;
     ObligationRecorded recorded =
-        stream.state.getRecord(stream.keys, offset).getObligationRecorded();
+        stream.state.log.getRecord(stream.keys, offset).getObligationRecorded();
     while (recorded.hasResubmittedAsOffset()) {
       offset = recorded.getResubmittedAsOffset();
-      recorded = stream.state.getRecord(stream.keys, offset).getObligationRecorded();
+      recorded = stream.state.log.getRecord(stream.keys, offset).getObligationRecorded();
     }
     OpenObligation copy = stream.state.findOpenObligation(stream.keys, offset);
     // Also if absence cannot be proved: a resend would resolve the doubt by a second effect.
@@ -324,7 +325,7 @@ public final class OutcomeResolutions {
 
   private static List<StreamRecord> listNotes(StreamWriter stream, ObligationRecorded recorded) {
     return recorded.getNoteOffsetsList().stream()
-        .map(offset -> stream.state.getRecord(stream.keys, offset))
+        .map(offset -> stream.state.log.getRecord(stream.keys, offset))
         .toList();
   }
 
@@ -333,7 +334,11 @@ public final class OutcomeResolutions {
   }
 
   public static ObligationSettled getSettled(StreamWriter stream, ObligationRecorded recorded) {
-    return stream.state.getRecord(stream.keys, recorded.getSettledOffset()).getObligationSettled();
+    return stream
+        .state
+        .log
+        .getRecord(stream.keys, recorded.getSettledOffset())
+        .getObligationSettled();
   }
 
   private static boolean contradictsProof(Outcome finding, Outcome proof) {

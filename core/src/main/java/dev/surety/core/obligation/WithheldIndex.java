@@ -98,7 +98,7 @@ public final class WithheldIndex {
       removeObligation(stream, offset);
       return;
     }
-    StreamRecord record = stream.state.getStoredRecord(stream.keys, offset);
+    StreamRecord record = stream.state.log.getStoredRecord(stream.keys, offset);
     if (!stream.state.isApplying(Rule.WITHHELD_WORK)
         || !stream.state.getRestorePolicy().requiresDenial(record)
         || finding.getOperator().isEmpty()
@@ -147,7 +147,7 @@ public final class WithheldIndex {
 
   private static ObligationRecorded changeMark(
       StreamWriter stream, long offset, UnaryOperator<RestoreMark.Builder> change) {
-    StreamRecord.Builder record = stream.state.getStoredRecord(stream.keys, offset).toBuilder();
+    StreamRecord.Builder record = stream.state.log.getStoredRecord(stream.keys, offset).toBuilder();
     ObligationRecorded.Builder recorded = record.getObligationRecordedBuilder();
     recorded.setRestoreMark(change.apply(recorded.getRestoreMark().toBuilder()));
     stream.replaceRecord(offset, record);
@@ -155,7 +155,7 @@ public final class WithheldIndex {
   }
 
   private static ObligationRecorded getRecorded(StreamWriter stream, long offset) {
-    return stream.state.getStoredRecord(stream.keys, offset).getObligationRecorded();
+    return stream.state.log.getStoredRecord(stream.keys, offset).getObligationRecorded();
   }
 
   private static Key createKey(StreamWriter stream, String processorId, String supersedeKey) {

@@ -149,7 +149,7 @@ public final class CheckpointApplier {
     boolean followsPolicy = stream.state.isApplying(Rule.WITHHELD_WORK);
     StreamRecord source =
         followsPolicy
-            ? stream.state.getRecord(stream.keys, output.getSourceOffset())
+            ? stream.state.log.getRecord(stream.keys, output.getSourceOffset())
             : ForgottenOrder.readSource(stream, commit, output);
     if (source.getImported() || ReplacedOutcomes.isReplaced(stream.state, stream.keys, source)) {
       return;
@@ -159,7 +159,7 @@ public final class CheckpointApplier {
     if (followsPolicy && source.hasProcessorParked()) {
       // It descends from the failed event. Its own count stays stored, because its id includes it.
       long eventOffset = source.getProcessorParked().getEventOffset();
-      StreamRecord event = stream.state.findStoredRecord(stream.keys, eventOffset);
+      StreamRecord event = stream.state.log.findStoredRecord(stream.keys, eventOffset);
       if (event != null && event.getRecoveryCount() < source.getRecoveryCount()) {
         source = source.toBuilder().setRecoveryCount(event.getRecoveryCount()).build();
       }

@@ -129,7 +129,7 @@ final class BulkOperation {
       }
       String stream = StreamKeys.parseStream(entry.key());
       long offset = StreamKeys.parseOffset(entry.key());
-      StreamRecord record = state.getRecord(new StreamKeys(stream), offset);
+      StreamRecord record = state.log.getRecord(new StreamKeys(stream), offset);
       readBytes += record.getSerializedSize();
       if (!Selectors.matchesObligation(request.getSelector(), stream, record)) {
         continue;

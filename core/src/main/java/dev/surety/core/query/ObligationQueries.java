@@ -61,7 +61,7 @@ final class ObligationQueries {
   }
 
   PartitionResponse getObligation(StreamKeys keys, long offset) {
-    StreamRecord record = state.findRecord(keys, offset);
+    StreamRecord record = state.log.findRecord(keys, offset);
     if (record == null || !record.hasObligationRecorded()) {
       return Responses.createError(
           ErrorCode.ERROR_CODE_NOT_FOUND, "No obligation is recorded at offset " + offset);
@@ -99,7 +99,7 @@ final class ObligationQueries {
       }
       var streamKeys = new StreamKeys(StreamKeys.parseStream(key));
       long offset = StreamKeys.parseOffset(key);
-      StreamRecord record = state.getRecord(streamKeys, offset);
+      StreamRecord record = state.log.getRecord(streamKeys, offset);
       readBytes += record.getSerializedSize();
       if (record.hasObligationRecorded()
           && Selectors.matchesObligation(request.getSelector(), streamKeys.getStream(), record)
@@ -182,10 +182,10 @@ final class ObligationQueries {
             .setRecorded(recorded);
     recorded
         .getDecisionOffsetsList()
-        .forEach(decision -> view.addDecisions(state.getRecord(keys, decision)));
+        .forEach(decision -> view.addDecisions(state.log.getRecord(keys, decision)));
     if (recorded.hasSettledOffset()) {
-      StreamRecord settled = state.getRecord(keys, recorded.getSettledOffset());
-      recorded.getNoteOffsetsList().forEach(note -> view.addNotes(state.getRecord(keys, note)));
+      StreamRecord settled = state.log.getRecord(keys, recorded.getSettledOffset());
+      recorded.getNoteOffsetsList().forEach(note -> view.addNotes(state.log.getRecord(keys, note)));
       boolean isFinal =
           view.getNotesCount() == 0
               && settled.getObligationSettled().getOutcome().getCause()

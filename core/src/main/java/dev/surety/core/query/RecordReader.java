@@ -133,7 +133,7 @@ final class RecordReader {
               ? Math.min(range.maxBytes(), Responses.MAX_PAGE_BYTES)
               : Responses.MAX_PAGE_BYTES;
       List<StreamRecord> records =
-          context.state().getRecords(keys, fromOffset, pageEndOffset, maxBytes);
+          context.state().log.getRecords(keys, fromOffset, pageEndOffset, maxBytes);
       // Only the last record can cross the limit.
       if (hasByteLimit
           && records.stream().mapToLong(StreamRecord::getSerializedSize).sum() > range.maxBytes()) {

@@ -11,6 +11,7 @@ import dev.surety.core.state.CommandResult;
 import dev.surety.core.state.PartitionState;
 import dev.surety.core.state.StreamKeys;
 import dev.surety.core.state.Table;
+import dev.surety.core.state.TrimmedException;
 import dev.surety.core.time.CommandDeadlines;
 import dev.surety.protocol.AppendResponse;
 import dev.surety.protocol.BulkAction;
@@ -152,7 +153,7 @@ public final class RequestHandler {
       return false;
     }
     StreamRecord record =
-        state.findStoredRecord(
+        state.log.findStoredRecord(
             new StreamKeys(request.getStream()), request.getOperator().getResubmitOffset());
     return record != null && state.getRestorePolicy().predatesLoss(record.getRecoveryCount());
   }
@@ -208,6 +209,14 @@ public final class RequestHandler {
   }
 
   private void answerRead(PartitionRequest request, Consumer<PartitionResponse> onResponse) {
+    try {
+      runRead(request, onResponse);
+    } catch (TrimmedException e) {
+      onResponse.accept(Responses.createError(e));
+    }
+  }
+
+  private void runRead(PartitionRequest request, Consumer<PartitionResponse> onResponse) {
     var keys = new StreamKeys(request.getStream());
     if (closed) {
       onResponse.accept(Responses.NOT_LEADER);

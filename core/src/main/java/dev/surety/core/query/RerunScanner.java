@@ -291,7 +291,7 @@ final class RerunScanner {
   }
 
   private StreamRecord readRecord(StreamKeys keys, long offset) {
-    StreamRecord record = state.getRecord(keys, offset);
+    StreamRecord record = state.log.getRecord(keys, offset);
     recordCount++;
     readBytes += record.getSerializedSize();
     return record;

@@ -1,6 +1,7 @@
 package dev.surety.core.query;
 
 import com.google.protobuf.ByteString;
+import dev.surety.core.state.TrimmedException;
 import dev.surety.core.store.Key;
 import dev.surety.protocol.ErrorCode;
 import dev.surety.protocol.PartitionResponse;
@@ -21,6 +22,10 @@ public final class Responses {
     return PartitionResponse.newBuilder()
         .setError(RequestError.newBuilder().setCode(code).setMessage(message))
         .build();
+  }
+
+  static PartitionResponse createError(TrimmedException error) {
+    return createError(ErrorCode.ERROR_CODE_TRIMMED, error.toRejection().message());
   }
 
   static @Nullable Key parsePageToken(ByteString token) {

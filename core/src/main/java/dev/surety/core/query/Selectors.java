@@ -40,7 +40,7 @@ final class Selectors {
         && (selector.getTimerName().isEmpty()
             || matchesTimer(
                 selector,
-                state.findStoredRecord(new StreamKeys(stream), failure.getEventOffset())));
+                state.log.findStoredRecord(new StreamKeys(stream), failure.getEventOffset())));
   }
 
   private static boolean matchesTimer(Selector selector, @Nullable StreamRecord record) {

@@ -123,7 +123,7 @@ final class WithheldScanner {
       return false;
     }
     StreamRecord source =
-        state.getRecord(new StreamKeys(stream), timer.getOrigin().getSourceOffset());
+        state.log.getRecord(new StreamKeys(stream), timer.getOrigin().getSourceOffset());
     readBytes += source.getSerializedSize();
     RestorePolicy policy = state.getRestorePolicy();
     // The time of an earlier recovery is not stored. Only a client's event is sure to precede it.
@@ -136,7 +136,7 @@ final class WithheldScanner {
   private void visitObligation(Key key) {
     String stream = StreamKeys.parseStream(key);
     long offset = StreamKeys.parseOffset(key);
-    StreamRecord record = state.getRecord(new StreamKeys(stream), offset);
+    StreamRecord record = state.log.getRecord(new StreamKeys(stream), offset);
     readBytes += record.getSerializedSize();
     ObligationRecorded recorded = record.getObligationRecorded();
     boolean resubmits = request.getAction() == BulkAction.BULK_ACTION_RESUBMIT;
@@ -163,7 +163,7 @@ final class WithheldScanner {
 
   /** Findings, lookups and timers withhold more work, which the operator has not compared. */
   private String findResolveRefusal(String stream, ObligationRecorded recorded) {
-    StreamRecord outcome = state.getRecord(new StreamKeys(stream), recorded.getSettledOffset());
+    StreamRecord outcome = state.log.getRecord(new StreamKeys(stream), recorded.getSettledOffset());
     if (request.hasListedAtMs() && outcome.getTimeMs() >= request.getListedAtMs()) {
       return "not_listed";
     }

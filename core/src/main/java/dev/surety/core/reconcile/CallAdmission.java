@@ -67,7 +67,7 @@ final class CallAdmission {
     }
     StreamRecord record;
     try {
-      record = context.state().getRecord(keys, offset);
+      record = context.state().log.getRecord(keys, offset);
     } catch (RuntimeException e) {
       permit.cancel(); // The provider's budget outlives this replica.
       throw e;
@@ -90,7 +90,7 @@ final class CallAdmission {
     if (admitted.record != null && admitted.offset == offset) {
       return admitted.record;
     }
-    StreamRecord record = context.state().getRecord(keys, offset);
+    StreamRecord record = context.state().log.getRecord(keys, offset);
     long costBytes = computeCostBytes(record.getObligationRecorded().getRequest());
     if (costBytes != admitted.costBytes) {
       admitted.reservation.forceReserve(budget, costBytes - admitted.costBytes);

@@ -249,7 +249,11 @@ public final class CleanupRunner {
         provider,
         fingerprint,
         id,
-        context.state().getRecord(new StreamKeys(id.stream()), id.offset()).getObligationRecorded(),
+        context
+            .state()
+            .log
+            .getRecord(new StreamKeys(id.stream()), id.offset())
+            .getObligationRecorded(),
         obligation.getRecordedAtMs(),
         obligation.getHandle(),
         "",

@@ -34,7 +34,7 @@ final class ForgottenLineage {
     return records.computeIfAbsent(
         offset,
         unused -> {
-          StreamRecord record = stream.state.getRecord(stream.keys, offset);
+          StreamRecord record = stream.state.log.getRecord(stream.keys, offset);
           byteCount += record.getSerializedSize();
           return record;
         });

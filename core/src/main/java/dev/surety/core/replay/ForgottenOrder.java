@@ -44,7 +44,7 @@ public final class ForgottenOrder {
    */
   public static StreamRecord readSource(StreamWriter stream, Commit commit, EventOutput output) {
     long offset = output.getSourceOffset();
-    StreamRecord source = stream.state.getRecord(stream.keys, offset);
+    StreamRecord source = stream.state.log.getRecord(stream.keys, offset);
     if (!ForgottenRecords.mayBeRepeated(stream, source)
         || source.getForgottenTime().getAmbiguityDepth() > 0) {
       return source;
@@ -128,7 +128,7 @@ public final class ForgottenOrder {
     }
     return listEntries(stream.keys.createKey(Table.OPEN_OBLIGATIONS), OpenObligation.parser())
         .stream()
-        .map(entry -> state.getRecord(stream.keys, StreamKeys.parseOffset(entry.key())))
+        .map(entry -> state.log.getRecord(stream.keys, StreamKeys.parseOffset(entry.key())))
         .anyMatch(record -> RestoredDoubts.mayRepeatWork(state, record.getRecoveryCount()));
   }
 

@@ -102,7 +102,7 @@ public final class ForgottenRecords {
     }
     ObligationRecorded recorded = original.getObligationRecorded();
     if (OutcomeResolutions.isUnknownAfterRestore(stream, recorded)) {
-      StreamRecord settled = stream.state.getRecord(stream.keys, recorded.getSettledOffset());
+      StreamRecord settled = stream.state.log.getRecord(stream.keys, recorded.getSettledOffset());
       // The doubt follows a recovery after the original, also if its outcome stores no count.
       int settledRecoveryCount =
           Math.max(

@@ -38,7 +38,7 @@ public final class RestoredDoubts {
   static boolean mayShareKey(
       PartitionState state, StreamKeys keys, long offset, OpenObligation obligation) {
     return ForgottenAttempts.hasOpenAttempt(obligation)
-        && state.getStoredRecord(keys, offset).getForgottenTime().getMayShareKey();
+        && state.log.getStoredRecord(keys, offset).getForgottenTime().getMayShareKey();
   }
 
   /** A timer that no forgotten history can have fired passes no doubt on to its descendants. */

@@ -27,7 +27,8 @@ public final class ReplacedOutcomes {
    */
   public static boolean isReplaced(PartitionState state, StreamKeys keys, StreamRecord record) {
     if (isDenyingNote(record)) {
-      return isReplaced(state, keys, state.getRecord(keys, getSettledOffset(state, keys, record)));
+      return isReplaced(
+          state, keys, state.log.getRecord(keys, getSettledOffset(state, keys, record)));
     }
     ObligationSettled settled = record.getObligationSettled();
     if (settled.getReplaced()
@@ -38,7 +39,7 @@ public final class ReplacedOutcomes {
     }
     long offset = settled.getObligationOffset();
     ObligationRecorded recorded =
-        Objects.requireNonNull(state.findStoredRecord(keys, offset)).getObligationRecorded();
+        Objects.requireNonNull(state.log.findStoredRecord(keys, offset)).getObligationRecorded();
     return new RerunRules(state, keys.getStream(), recorded.getProcessorId())
         .isReplaced(recorded, offset);
   }
@@ -55,7 +56,7 @@ public final class ReplacedOutcomes {
     long settledOffset = output.getSourceOffset();
     if (isDenyingNote(source)) {
       settledOffset = getSettledOffset(stream.state, stream.keys, source);
-      source = stream.state.getRecord(stream.keys, settledOffset);
+      source = stream.state.log.getRecord(stream.keys, settledOffset);
     }
     if (source.hasObligationSettled()
         && source.getObligationSettled().getOutcome().getKind()
@@ -74,9 +75,9 @@ public final class ReplacedOutcomes {
   static void replaceOutcomes(StreamWriter stream, long firstOffset) {
     for (long offset = firstOffset; ; ) {
       ObligationRecorded recorded =
-          stream.state.getRecord(stream.keys, offset).getObligationRecorded();
+          stream.state.log.getRecord(stream.keys, offset).getObligationRecorded();
       StreamRecord.Builder outcome =
-          stream.state.getRecord(stream.keys, recorded.getSettledOffset()).toBuilder();
+          stream.state.log.getRecord(stream.keys, recorded.getSettledOffset()).toBuilder();
       outcome.getObligationSettledBuilder().setReplaced(true);
       stream.replaceRecord(recorded.getSettledOffset(), outcome);
       WithheldIndex.removeObligation(stream, offset); // The rerun takes the place of a resubmit.
@@ -95,6 +96,7 @@ public final class ReplacedOutcomes {
 
   private static long getSettledOffset(PartitionState state, StreamKeys keys, StreamRecord note) {
     return state
+        .log
         .getRecord(keys, note.getObligationNote().getObligationOffset())
         .getObligationRecorded()
         .getSettledOffset();

@@ -258,7 +258,7 @@ public final class RerunApplier {
     return !stream.state.isApplying(Rule.BUILD_IDS)
         && TimerOrigins.isNewerTimer(
             stream.state,
-            stream.state.getRecord(stream.keys, offset),
+            stream.state.log.getRecord(stream.keys, offset),
             Builds.getRevision(stream.state, commit));
   }
 
@@ -267,7 +267,7 @@ public final class RerunApplier {
       StreamWriter stream, SupersedeKeyScan scan, Commit commit, EventOutput output) {
     String processorId = commit.getCondition().getProcessorId();
     long sourceOffset = output.getSourceOffset();
-    StreamRecord source = stream.state.getRecord(stream.keys, sourceOffset);
+    StreamRecord source = stream.state.log.getRecord(stream.keys, sourceOffset);
     String keyScope = processorId + "\0rerun\0" + commit.getProcessorVersion();
     var ids = new DerivedIds(stream, keyScope, sourceOffset, source);
     ReplacedOutcomes.recordFollowUp(
@@ -296,7 +296,7 @@ public final class RerunApplier {
               stream, recorded, RecordEvents.getTimeMs(source), origin);
       if (superseded) {
         // The record names its key, although the later event's obligation continues to hold it.
-        StreamRecord.Builder record = stream.state.getRecord(stream.keys, offset).toBuilder();
+        StreamRecord.Builder record = stream.state.log.getRecord(stream.keys, offset).toBuilder();
         record.getObligationRecordedBuilder().setRequest(output.getObligations(index));
         stream.replaceRecord(offset, record);
       }
@@ -325,6 +325,7 @@ public final class RerunApplier {
     return holder != null
         && stream
                 .state
+                .log
                 .getRecord(stream.keys, holder.getOffset())
                 .getObligationRecorded()
                 .getSourceOffset()

@@ -111,7 +111,7 @@ public final class RerunRules {
       return new Refusal("already_rerun", -1);
     }
     // A forgotten history may have rerun the event, or resubmitted one of its obligations.
-    StreamRecord event = stream.state.getRecord(stream.keys, eventOffset);
+    StreamRecord event = stream.state.log.getRecord(stream.keys, eventOffset);
     if (RestoredDoubts.mayRepeatWork(stream.state, event.getRecoveryCount())
         || (predatesLoss(event) && mark.getObligationOffsetsCount() == 0)) {
       return new Refusal("predates_restore", -1);
@@ -169,11 +169,11 @@ public final class RerunRules {
   }
 
   private ObligationRecorded getRecorded(long offset) {
-    return stream.state.getRecord(stream.keys, offset).getObligationRecorded();
+    return stream.state.log.getRecord(stream.keys, offset).getObligationRecorded();
   }
 
   private boolean mayHaveEffectInThisHistory(long offset) {
-    StreamRecord record = stream.state.getRecord(stream.keys, offset);
+    StreamRecord record = stream.state.log.getRecord(stream.keys, offset);
     ObligationRecorded recorded = record.getObligationRecorded();
     if (predatesLoss(record)) {
       return recorded.hasSettledOffset()
@@ -253,7 +253,9 @@ public final class RerunRules {
       return recorded.getDecisionOffsetsCount() > 0;
     }
     return recorded.getDecisionOffsetsList().stream()
-        .map(offset -> stream.state.getRecord(stream.keys, offset).getOperatorAction().getAction())
+        .map(
+            offset ->
+                stream.state.log.getRecord(stream.keys, offset).getOperatorAction().getAction())
         .anyMatch("cancel"::equals);
   }
 }

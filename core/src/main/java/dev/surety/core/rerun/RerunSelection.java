@@ -84,6 +84,7 @@ public final class RerunSelection {
 
   private long getSourceOffset(StreamRecord outcome) {
     return state
+        .log
         .getRecord(
             keys,
             outcome.hasObligationNote()

@@ -84,6 +84,6 @@ public final class ResubmitRules {
   }
 
   private ObligationRecorded getRecorded(long offset) {
-    return stream.state.getStoredRecord(stream.keys, offset).getObligationRecorded();
+    return stream.state.log.getStoredRecord(stream.keys, offset).getObligationRecorded();
   }
 }

@@ -19,7 +19,6 @@ import dev.surety.protocol.Checkpoint;
 import dev.surety.protocol.ClusterConfiguration;
 import dev.surety.protocol.Declarations;
 import dev.surety.protocol.Deployments;
-import dev.surety.protocol.EncodedAttributes;
 import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.LaneEnds;
 import dev.surety.protocol.OffsetValue;
@@ -44,10 +43,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A partition's replicated state. Only appliers change it, which ArchitectureTest enforces. */
 public final class PartitionState {
-  /** A range scan seeks in every file, so shorter ranges are read key by key. */
-  private static final int MIN_SCAN_RECORD_COUNT = 32;
-
   public final BufferedStore store;
+  public final StreamLog log;
 
   private final Map<String, ProviderDefinition> providers = new HashMap<>();
   private final Map<String, Integer> processorIndexes = new HashMap<>();
@@ -69,6 +66,7 @@ public final class PartitionState {
   public PartitionState(BaseStore base, long hashSeed, PartitionMemory memory) {
     store = new BufferedStore(base, hashSeed, memory);
     heads = new HeadCache(store, memory);
+    log = new StreamLog(store, heads, this::getFeatureVersion);
     outcomes = new OutcomeLog(store);
     loadCachedValues();
   }
@@ -269,63 +267,6 @@ public final class PartitionState {
     return entries;
   }
 
-  public @Nullable StreamRecord findRecord(StreamKeys keys, long offset) {
-    StreamRecord stored = findStoredRecord(keys, offset);
-    return stored == null
-        ? null
-        : EncodedAttributes.decodeRecord(SeparatePayloads.loadPayload(store, keys, offset, stored));
-  }
-
-  /** Like {@link #findRecord}, but a large payload is not read and attributes may be encoded. */
-  public @Nullable StreamRecord findStoredRecord(StreamKeys keys, long offset) {
-    StreamRecord cached = heads.findRecord(keys, offset);
-    return cached != null
-        ? cached
-        : store.get(keys.createKey(Table.RECORDS, offset), StreamRecord.parser());
-  }
-
-  public StreamRecord getStoredRecord(StreamKeys keys, long offset) {
-    return requireStored(findStoredRecord(keys, offset), "record at offset", offset);
-  }
-
-  public StreamRecord getRecord(StreamKeys keys, long offset) {
-    return requireStored(findRecord(keys, offset), "record at offset", offset);
-  }
-
-  /**
-   * Returns the records from {@code offset} up to {@code endOffset}, which must all exist, or up to
-   * the one with which they reach {@code maxBytes}. Their attributes may be encoded.
-   */
-  public List<StreamRecord> getRecords(
-      StreamKeys keys, long offset, long endOffset, long maxBytes) {
-    int count = Math.toIntExact(endOffset - offset);
-    List<StreamRecord> records = new ArrayList<>();
-    var attributes = new PageAttributeEncoder(getFeatureVersion());
-    long byteCount = 0;
-    if (count >= MIN_SCAN_RECORD_COUNT) {
-      // No record is ever deleted, and the base store has a prefix of each stream.
-      Key from = keys.createKey(Table.RECORDS, offset);
-      Key to = keys.createKey(Table.RECORDS, endOffset);
-      for (StreamRecord stored :
-          store.scanWritten(
-              from, to, count, maxBytes, StreamRecord.parser(), attributes::encodeExcess)) {
-        records.add(SeparatePayloads.loadPayload(store, keys, offset + records.size(), stored));
-        byteCount += records.getLast().getSerializedSize();
-        if (byteCount >= maxBytes) {
-          break;
-        }
-      }
-    }
-    while (records.size() < count && byteCount < maxBytes) {
-      long nextOffset = offset + records.size();
-      StreamRecord stored = attributes.encodeExcess(getStoredRecord(keys, nextOffset));
-      StreamRecord record = SeparatePayloads.loadPayload(store, keys, nextOffset, stored);
-      records.add(record);
-      byteCount += record.getSerializedSize();
-    }
-    return records;
-  }
-
   public @Nullable LaneEnds findLane(StreamKeys keys, String provider, String target) {
     return store.get(keys.createKey(Table.LANES, provider, target), LaneEnds.parser());
   }
@@ -345,7 +286,9 @@ public final class PartitionState {
         restorePolicy.isChecked(stored)
             ? stored
             : restorePolicy.checkObligation(
-                stored, getStoredRecord(keys, offset), getCurrentProvider(stored.getProvider()));
+                stored,
+                log.getStoredRecord(keys, offset),
+                getCurrentProvider(stored.getProvider()));
     return checked.getWithheld() ? checked : BarrierApplier.addLostAttempt(this, checked);
   }
 

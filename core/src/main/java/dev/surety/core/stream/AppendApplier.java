@@ -64,7 +64,7 @@ public final class AppendApplier {
           return rejectExcess(excessBytes - earlierExcessBytes);
         }
         long offset = storedOffsets[index];
-        original = new Original(offset, stream.state.getRecord(stream.keys, offset).getEvent());
+        original = new Original(offset, stream.state.log.getRecord(stream.keys, offset).getEvent());
         excessBytes += Math.max(0, original.event().getData().size() - event.getData().size());
       }
       if (original == null) {

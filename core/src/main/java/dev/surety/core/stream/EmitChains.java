@@ -37,7 +37,7 @@ public final class EmitChains {
       if (output.getEmittedEventsCount() == 0) {
         continue;
       }
-      StreamRecord source = stream.state.getRecord(stream.keys, output.getSourceOffset());
+      StreamRecord source = stream.state.log.getRecord(stream.keys, output.getSourceOffset());
       if (!source.hasEmitRootOffset()) {
         continue;
       }
@@ -62,7 +62,7 @@ public final class EmitChains {
 
   /** Restarts the count that limits the output of the event at {@code offset}. */
   public void resetCount(long offset) {
-    StreamRecord event = stream.state.findRecord(stream.keys, offset);
+    StreamRecord event = stream.state.log.findRecord(stream.keys, offset);
     if (event != null && event.hasEmitRootOffset() && loadCount(event.getEmitRootOffset()) > 0) {
       stream.store.delete(createKey(event.getEmitRootOffset()));
     }

@@ -45,7 +45,7 @@ class HeadCacheTest {
 
   private static void assertNewestRecords(PartitionState state, List<StreamRecord> expected) {
     for (int offset = Math.max(0, expected.size() - 4); offset < expected.size(); offset++) {
-      assertThat(state.findStoredRecord(new StreamKeys("stream"), offset))
+      assertThat(state.log.findStoredRecord(new StreamKeys("stream"), offset))
           .isEqualTo(expected.get(offset));
     }
   }

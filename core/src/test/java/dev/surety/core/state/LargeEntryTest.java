@@ -167,12 +167,12 @@ class LargeEntryTest {
 
     assertThat(store.readBytes + store.maxWriteBytes).isLessThan(PAYLOAD.size());
     PartitionState state = machine.getState();
-    assertThat(state.getRecords(KEYS, 2, 2 + OBLIGATION_COUNT, Long.MAX_VALUE))
+    assertThat(state.log.getRecords(KEYS, 2, 2 + OBLIGATION_COUNT, Long.MAX_VALUE))
         .hasSize(OBLIGATION_COUNT)
         .extracting(record -> record.getObligationRecorded())
         .allMatch(each -> each.hasSettledOffset())
         .allMatch(each -> each.getRequest().getPayloadJson().equals(PAYLOAD));
-    assertThat(state.getRecords(KEYS, 2, 2 + OBLIGATION_COUNT, PAYLOAD.size())).hasSize(1);
+    assertThat(state.log.getRecords(KEYS, 2, 2 + OBLIGATION_COUNT, PAYLOAD.size())).hasSize(1);
   }
 
   @Test

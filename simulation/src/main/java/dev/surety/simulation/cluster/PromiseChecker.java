@@ -152,7 +152,7 @@ final class PromiseChecker {
       var keys = new StreamKeys(stream);
       List<StreamRecord> records = getRecords(stream);
       while (records.size() < machine.getState().getHead(keys).getNextOffset()) {
-        StreamRecord record = machine.getState().getRecord(keys, records.size());
+        StreamRecord record = machine.getState().log.getRecord(keys, records.size());
         restores.checkRecord(stream, records, record);
         checkRecord(new ObligationId(stream, records.size()), record);
         deploys.checkRecord(stream, records.size(), record);
@@ -201,7 +201,7 @@ final class PromiseChecker {
         open != null
             && open.getHistory().getAttemptsList().stream().filter(Attempt::getOpen).count() <= 1;
     firstAttemptTimesMs.merge(
-        state.getRecord(keys, offset).getObligationRecorded().getIdempotencyKey(),
+        state.log.getRecord(keys, offset).getObligationRecorded().getIdempotencyKey(),
         earliestMs,
         (previousMs, timeMs) -> beginsDoubt ? Math.min(previousMs, timeMs) : previousMs);
   }

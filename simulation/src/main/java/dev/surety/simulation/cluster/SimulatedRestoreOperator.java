@@ -168,7 +168,7 @@ record SimulatedRestoreOperator(SimulatedCluster cluster, SimulatedClients clien
   }
 
   private ObligationRecorded getRecorded(String stream, long offset) {
-    return getState(stream).getRecord(new StreamKeys(stream), offset).getObligationRecorded();
+    return getState(stream).log.getRecord(new StreamKeys(stream), offset).getObligationRecorded();
   }
 
   private PartitionState getState(String stream) {
