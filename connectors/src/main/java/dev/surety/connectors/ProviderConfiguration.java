@@ -8,6 +8,7 @@ import dev.surety.protocol.InvalidInputException;
 import dev.surety.protocol.OverduePolicy;
 import dev.surety.protocol.ProviderDefinition;
 import dev.surety.protocol.ProviderDefinitionOrBuilder;
+import dev.surety.protocol.SentEvents;
 import dev.surety.protocol.StalenessPolicy;
 import dev.surety.sdk.connector.Connector;
 import dev.surety.sdk.connector.Contract;
@@ -135,6 +136,10 @@ public final class ProviderConfiguration {
     List<ProviderDefinition> definitions = new ArrayList<>();
     for (String name : providers.getKeys()) {
       validateName(providers, name);
+      if (SentEvents.isProvider(name)) {
+        throw providers.createError(
+            name, "is the name of the built-in provider for sent events; choose another");
+      }
       definitions.add(parseProvider(name, providers.getMapping(name), registry));
     }
     return new ConfigurationFile(

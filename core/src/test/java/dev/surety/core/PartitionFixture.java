@@ -568,6 +568,11 @@ final class PartitionFixture
   }
 
   @Override
+  public void sendToStream(PartitionRequest request, Consumer<PartitionResponse> onResponse) {
+    forwardToLeader(request, onResponse);
+  }
+
+  @Override
   public void forwardToLeader(PartitionRequest request, Consumer<PartitionResponse> onResponse) {
     tasks.add(
         forwardingFails

@@ -95,6 +95,9 @@ public final class InputValidator {
   }
 
   private static void validateObligation(ObligationRequest obligation) {
+    if (SentEvents.isProvider(obligation.getProvider())) {
+      validateSentEvent(obligation);
+    }
     validateName("provider", obligation.getProvider());
     validateName("target", obligation.getTarget());
     validateOptionalName("account", obligation.getAccount());
@@ -105,6 +108,20 @@ public final class InputValidator {
     checkTime("ttl_ms", obligation.getTtlMs());
     checkTime("not_before_ms", obligation.getNotBeforeMs());
     checkRounding("not_before_rounding_ns", obligation.getNotBeforeRoundingNs());
+  }
+
+  private static void validateSentEvent(ObligationRequest request) {
+    validateName("stream", request.getTarget());
+    validateName("type", request.getOperation());
+    checkNotReserved("type", request.getOperation());
+    checkData("data", request.getPayloadJson());
+    if (request.hasTtlMs()
+        || request.getNotBeforeMs() != 0
+        || !request.getAccount().isEmpty()
+        || !request.getSupersedeKey().isEmpty()) {
+      throw new InvalidInputException(
+          "A sent event can have no TTL, not-before time, account or supersede key");
+    }
   }
 
   private static void validateContent(Event event) {

@@ -19,6 +19,8 @@ public enum Rule {
   LANE_FILTERS(3),
   /** A new stream's head has its greatest event id. */
   MAX_EVENT_IDS(3),
+  /** A processor can send an event to another stream. */
+  SENT_EVENTS(3),
   /** A large payload is stored apart from its record. */
   SEPARATE_PAYLOADS(2),
 

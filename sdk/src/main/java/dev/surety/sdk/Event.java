@@ -22,6 +22,16 @@ public interface Event {
   /** The CloudEvents source, or an empty string. */
   String source();
 
+  /**
+   * Returns the stream whose processor has sent the event, if it is from {@link
+   * ProcessorContext#sendEvent}. No client can append such an event.
+   */
+  default Optional<String> sourceStream() {
+    return source().equals("surety.stream")
+        ? Optional.ofNullable(attributes().get("sourcestream"))
+        : Optional.empty();
+  }
+
   String type();
 
   /** The other CloudEvents attributes, such as {@code subject} and {@code traceparent}. */

@@ -22,6 +22,12 @@ public interface ProcessorContext extends ProcessorState {
   void emitEvent(String type, Object data);
 
   /**
+   * Appends an event to {@code stream} exactly once, after this stream's earlier events for it. It
+   * is an obligation at the provider {@code surety.streams}, which cannot expire or be cancelled.
+   */
+  void sendEvent(String stream, String type, Object data);
+
+  /**
    * Sets a durable timer, and replaces this processor's timer with {@code name} in this stream.
    *
    * @param name must match {@link ProcessorSpec#timerNames}

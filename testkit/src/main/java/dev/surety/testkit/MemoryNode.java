@@ -137,6 +137,11 @@ final class MemoryNode implements LeaderLog, PeerGateway {
   }
 
   @Override
+  public void sendToStream(PartitionRequest request, Consumer<PartitionResponse> onResponse) {
+    forwardToLeader(request, onResponse);
+  }
+
+  @Override
   public void forwardToLeader(PartitionRequest request, Consumer<PartitionResponse> onResponse) {
     runSoon(() -> partition.handleRequest(request, onResponse));
   }

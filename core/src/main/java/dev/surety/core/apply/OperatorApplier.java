@@ -36,6 +36,7 @@ import dev.surety.protocol.OutcomeKind;
 import dev.surety.protocol.ParkedEvent;
 import dev.surety.protocol.ProviderDefinition;
 import dev.surety.protocol.Rule;
+import dev.surety.protocol.SentEvents;
 import dev.surety.protocol.StreamRecord;
 import dev.surety.protocol.TimerReference;
 import java.util.List;
@@ -73,8 +74,10 @@ final class OperatorApplier {
 
     if (!stream.state.canCancel(obligation)) {
       return rejectAsConflict(
-          "Too late to cancel: a request may have reached the provider, whose contract cannot"
-              + " prove that it had no effect");
+          SentEvents.isProvider(obligation.getProvider())
+              ? "A sent event cannot be cancelled, because its stream may have it already"
+              : "Too late to cancel: a request may have reached the provider, whose contract cannot"
+                  + " prove that it had no effect");
     }
     if (EffectRules.isWithdrawn(obligation)) {
       return rejectAsConflict("The obligation is already withdrawn, and waits for proof");
@@ -278,6 +281,9 @@ final class OperatorApplier {
             .setResubmittedFromOffset(offset);
     if (original.hasProcessorVersion()) {
       copy.setProcessorVersion(original.getProcessorVersion());
+    }
+    if (original.hasLineage()) {
+      copy.setLineage(original.getLineage());
     }
     if (original.getRestoreMark().getWithheld()) {
       // A provider with keys then makes a wrong denial harmless.

@@ -6,6 +6,7 @@ import dev.surety.core.obligation.BarrierApplier;
 import dev.surety.core.obligation.CleanupApplier;
 import dev.surety.core.obligation.EffectApplier;
 import dev.surety.core.obligation.ObligationIndexes;
+import dev.surety.core.obligation.SentEventApplier;
 import dev.surety.core.port.TimeRange;
 import dev.surety.core.processor.CheckpointApplier;
 import dev.surety.core.processor.FailureApplier;
@@ -24,6 +25,7 @@ import dev.surety.core.state.Table;
 import dev.surety.core.state.TrimmedException;
 import dev.surety.core.store.BaseStore;
 import dev.surety.core.stream.AppendApplier;
+import dev.surety.core.stream.ReceiveApplier;
 import dev.surety.protocol.ClusterConfiguration;
 import dev.surety.protocol.Command;
 import dev.surety.protocol.CommandBatch;
@@ -189,7 +191,12 @@ public final class StateMachine {
       Command command, StreamWriter stream, AppendApplier appends, StateObserver observer) {
     long nowMs = stream.nowMs;
     return switch (command.getCommandCase()) {
-      case APPEND -> appends.applyAppend(stream, command.getAppend());
+      case APPEND ->
+          command.getAppend().hasSent()
+              ? ReceiveApplier.applyBatch(stream, command.getAppend(), appends)
+              : appends.applyAppend(stream, command.getAppend());
+      case SETTLE_SENT_EVENTS ->
+          SentEventApplier.applySettle(stream, command.getSettleSentEvents());
       case COMMIT -> CheckpointApplier.applyCommit(stream, command.getCommit());
       case RECORD_FAILURE -> FailureApplier.applyFailure(stream, command.getRecordFailure());
       case RESET_STATE -> ResetApplier.applyReset(stream, command.getResetState());

@@ -23,6 +23,7 @@ import dev.surety.protocol.OutcomeKind;
 import dev.surety.protocol.ProviderCounts;
 import dev.surety.protocol.ProviderDefinition;
 import dev.surety.protocol.Rule;
+import dev.surety.protocol.SentEvents;
 import dev.surety.protocol.StreamRecord;
 import java.util.List;
 import java.util.Objects;
@@ -72,6 +73,9 @@ public final class ObligationWriter {
       open.setRecordedAgain(true)
           .setSourceTimeMs(
               Math.min(open.getSourceTimeMs(), ForgottenAttempts.getEarliestTimeMs(source)));
+    }
+    if (SentEvents.isProvider(request.getProvider())) {
+      SentEventApplier.prepareObligation(stream, recorded, open, source);
     }
     long ttlMs = getTtlMs(stream, request);
     if (ttlMs >= 0) {

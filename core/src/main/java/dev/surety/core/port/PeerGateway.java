@@ -5,7 +5,7 @@ import dev.surety.protocol.PartitionResponse;
 import dev.surety.protocol.Sender;
 import java.util.function.Consumer;
 
-/** Messages between the past and present leaders of one partition. Either may be lost. */
+/** Messages from a past or present leader to other leaders. Any may be lost. */
 public interface PeerGateway {
   /**
    * Asks the node of {@code sender}, which may be this one, for {@code Partition.hasStopped}. Runs
@@ -18,4 +18,7 @@ public interface PeerGateway {
    * later, on the partition's thread, with an error if there was no answer.
    */
   void forwardToLeader(PartitionRequest request, Consumer<PartitionResponse> onResponse);
+
+  /** The same for the leader of whichever partition has the stream of {@code request}. */
+  void sendToStream(PartitionRequest request, Consumer<PartitionResponse> onResponse);
 }

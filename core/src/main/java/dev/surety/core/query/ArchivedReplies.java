@@ -10,7 +10,7 @@ import java.util.function.Consumer;
 
 /**
  * Delays the replies that a restore from the archive could contradict: those to an operator's
- * change, and reads that can show an outcome other than fulfilled.
+ * change or to sent events, and reads that can show an outcome other than fulfilled.
  */
 final class ArchivedReplies {
   static final PartitionResponse UNCONFIRMED =
@@ -39,11 +39,16 @@ final class ArchivedReplies {
 
   static Consumer<PartitionResponse> delayReply(
       LeaderContext context, PartitionRequest request, Consumer<PartitionResponse> onResponse) {
-    if (request.hasAppend() || request.hasLateEvidence() || request.hasGetStatistics()) {
+    if ((request.hasAppend() && !request.getAppend().hasSent())
+        || request.hasLateEvidence()
+        || request.hasGetStatistics()) {
       return onResponse;
     }
     return response -> {
-      boolean mayWait = context.state().hasBarrier() && !response.hasError();
+      boolean isFinal =
+          !response.hasError()
+              || response.getError().getCode() == ErrorCode.ERROR_CODE_UNDELIVERABLE;
+      boolean mayWait = context.state().hasBarrier() && isFinal;
       long index = mayWait ? getRequiredIndex(context.state(), request) : 0;
       if (context.barrier().isArchived(index)) {
         onResponse.accept(response);
@@ -58,7 +63,7 @@ final class ArchivedReplies {
   }
 
   private static long getRequiredIndex(PartitionState state, PartitionRequest request) {
-    if (isOperatorChange(request)) {
+    if (isOperatorChange(request) || request.getAppend().hasSent()) {
       return state.getAppliedIndex();
     }
     return request.getStream().isEmpty()

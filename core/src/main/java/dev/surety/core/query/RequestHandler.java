@@ -91,12 +91,17 @@ public final class RequestHandler {
     dispatcher.selectActiveWorkers();
     Command.Builder command = Command.newBuilder().setStream(request.getStream());
     switch (request.getRequestCase()) {
-      case APPEND ->
-          submitCommand(
-              command.setAppend(request.getAppend()),
-              request.getDeadlineMs(),
-              offsets -> finishAppend(request, offsets),
-              onResponse);
+      case APPEND -> {
+        if (request.getAppend().hasSent() && !state.hasCommitted(Rule.SENT_EVENTS)) {
+          onResponse.accept(Responses.NOT_LEADER); // The sender repeats it after the upgrade.
+          return;
+        }
+        submitCommand(
+            command.setAppend(request.getAppend()),
+            request.getDeadlineMs(),
+            offsets -> finishAppend(request, offsets),
+            onResponse);
+      }
       case OPERATOR -> {
         if (isExpired(request)) {
           onResponse.accept(EXPIRED);

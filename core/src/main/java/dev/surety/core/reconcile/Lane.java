@@ -85,6 +85,9 @@ final class Lane {
 
   long reservedNs;
 
+  /** How often in a row its sent events were not delivered. */
+  int deliveryFailureCount;
+
   /** Set while the lane is in the queue of marked lanes. */
   FairShare.@Nullable Item<String, Lane> mark;
 

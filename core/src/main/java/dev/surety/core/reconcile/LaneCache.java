@@ -165,6 +165,21 @@ final class LaneCache {
                 });
   }
 
+  /** Marks {@code lane} after the next upload that leaves {@code index} archived. */
+  void markAfterUpload(Lane lane, long index) {
+    if (!lane.awaitsArchive) {
+      lane.awaitsArchive = true;
+      context
+          .barrier()
+          .awaitUpload(
+              index,
+              result -> {
+                lane.awaitsArchive = false;
+                markLane(lane);
+              });
+    }
+  }
+
   void cancelWake(Lane lane) {
     if (lane.wake != null) {
       context.wakes().cancel(lane.wake);

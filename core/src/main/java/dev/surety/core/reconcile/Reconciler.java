@@ -21,6 +21,7 @@ import dev.surety.protocol.OpenObligation;
 import dev.surety.protocol.ProviderDefinition;
 import dev.surety.protocol.ProviderStatistics;
 import dev.surety.protocol.ReviewObligation;
+import dev.surety.protocol.SentEvents;
 import dev.surety.protocol.StartAttempt;
 import dev.surety.protocol.WaitReason;
 import java.util.List;
@@ -46,6 +47,7 @@ public final class Reconciler {
   private final ResolutionGate resolutions;
   private final StepPlanner planner;
   private final SendReserver reserver;
+  private final EventSender events;
   private final WorkFinder finder;
 
   public Reconciler(LeaderContext context, EvidenceOutbox outbox) {
@@ -59,6 +61,7 @@ public final class Reconciler {
     resolutions = new ResolutionGate(context, lanes, lapseClock);
     planner = new StepPlanner(context, lapseClock);
     reserver = new SendReserver(context, lanes, this::spendPermit);
+    events = new EventSender(context, lanes);
   }
 
   public WorkFinder getFinder() {
@@ -83,6 +86,7 @@ public final class Reconciler {
         ProviderDefinition provider = state.findProvider(request.getProvider());
         Lane existing = lanes.findLane(stream, request.getProvider(), request.getTarget());
         if (provider != null
+            && !SentEvents.isProvider(request.getProvider())
             && !provider.getContract().getPrepare()
             && request.getNotBeforeMs() == 0
             && (existing == null || existing.emptying)) {
@@ -121,6 +125,11 @@ public final class Reconciler {
     }
     if (lane != null && lane.pendingCount > 0) {
       return WaitReason.WAIT_REASON_CALL_IN_FLIGHT;
+    }
+    if (SentEvents.isProvider(obligation.getProvider())) {
+      return lane != null && lane.wake != null
+          ? WaitReason.WAIT_REASON_RETRY_BACKOFF
+          : WaitReason.WAIT_REASON_READY;
     }
     WaitReason permitReason =
         lane != null && lane.permitWait != null && lane.permitWait.ticket != null
@@ -246,6 +255,10 @@ public final class Reconciler {
       return;
     }
     lane.recordDueTime(obligation);
+    if (SentEvents.isProvider(lane.id.provider())) {
+      events.deliverLane(lane, offset, obligation);
+      return;
+    }
     Decision decision = planner.decideStep(lane, offset, obligation);
     if (decision.review() != null) {
       submitReview(lane, decision.review());

@@ -16,6 +16,7 @@ import dev.surety.protocol.EventOutput;
 import dev.surety.protocol.ObligationRequest;
 import dev.surety.protocol.OpenObligation;
 import dev.surety.protocol.ReserveSend;
+import dev.surety.protocol.SentEvents;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -78,6 +79,7 @@ final class SendReserver {
     for (EventOutput output : outputs) {
       for (ObligationRequest request : output.getObligationsList()) {
         if (state.findProvider(request.getProvider()) != null
+            && !SentEvents.isProvider(request.getProvider())
             && !lanes.hasPermitWait(request.getProvider())) {
           counts.merge(
               new Destination(request.getProvider(), request.getTarget(), request.getAccount()),
@@ -114,15 +116,7 @@ final class SendReserver {
     if (!barrier.isStalled() && !Reservations.isReserved(head, describeUse(context, head))) {
       return Status.UNRESERVED;
     }
-    if (!lane.awaitsArchive) {
-      lane.awaitsArchive = true;
-      barrier.awaitUpload(
-          head.getBarrierIndex(),
-          result -> {
-            lane.awaitsArchive = false;
-            lanes.markLane(lane);
-          });
-    }
+    lanes.markAfterUpload(lane, head.getBarrierIndex());
     return Status.WAITING;
   }
 

@@ -31,6 +31,7 @@ import dev.surety.protocol.ProcessorDeployment;
 import dev.surety.protocol.ProviderCounts;
 import dev.surety.protocol.ProviderDefinition;
 import dev.surety.protocol.Rule;
+import dev.surety.protocol.SentEvents;
 import dev.surety.protocol.StateEntry;
 import dev.surety.protocol.StreamHead;
 import dev.surety.protocol.StreamRecord;
@@ -302,6 +303,9 @@ public final class PartitionState {
 
   /** An operator may also stop an obligation that only a recovery has put in doubt. */
   public boolean canCancel(OpenObligation obligation) {
+    if (SentEvents.isProvider(obligation.getProvider()) && !obligation.getWithheld()) {
+      return false; // It is delivered without an attempt.
+    }
     return obligation.getWithheld()
         || EffectRules.canCancel(obligation, getProvider(obligation).getContract())
         || RestoredDoubts.canCancel(this, obligation);
@@ -417,8 +421,10 @@ public final class PartitionState {
 
   private void indexConfiguration() {
     for (ProviderDefinition provider : getConfiguration().getProvidersList()) {
-      providers.put(provider.getName(), provider);
-      counts.computeIfAbsent(provider.getName(), this::loadCounts);
+      indexProvider(provider);
+    }
+    if (hasCommitted(Rule.SENT_EVENTS)) {
+      indexProvider(SentEvents.PROVIDER);
     }
     for (int index = 0; index < getConfiguration().getProcessorsCount(); index++) {
       processorIndexes.put(getConfiguration().getProcessors(index).getId(), index);
@@ -427,6 +433,11 @@ public final class PartitionState {
     restorePolicy =
         new RestorePolicy(
             RestorePolicy.getLossyCount(getConfiguration()), header.getRecoveredAtMs());
+  }
+
+  private void indexProvider(ProviderDefinition provider) {
+    providers.put(provider.getName(), provider);
+    counts.computeIfAbsent(provider.getName(), this::loadCounts);
   }
 
   private ProviderCounts.Builder loadCounts(String provider) {

@@ -68,6 +68,8 @@ public enum Table {
   DEADLINES('e', Scope.STREAM_INDEX),
   /** The streams and processors whose checkpoint has a failure. */
   FAILURES('f', Scope.STREAM_NAME),
+  /** A hash of a target's and a source's name, in hexadecimal, to their ReceivedPosition. */
+  RECEIVED_POSITIONS('Z', Scope.PARTITION),
   /** Provider, account and recovery count to the Int64Value with its last secrets' fingerprint. */
   CREDENTIALS('h', Scope.PARTITION),
   /** The streams and offsets of the withheld obligations that await a finding or a resubmit. */
@@ -135,7 +137,7 @@ public enum Table {
             .array());
   }
 
-  Key createKey(String name) {
+  public Key createKey(String name) {
     return new Key(((char) tag + name).getBytes(UTF_8));
   }
 }

@@ -13,11 +13,13 @@ import dev.surety.protocol.Event;
 import dev.surety.protocol.Limits;
 import dev.surety.protocol.OffsetValue;
 import dev.surety.protocol.Rule;
+import dev.surety.protocol.StreamRecord;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 
 /** Applies the appends of one log entry, each atomically, and deduplicates by source and id. */
 public final class AppendApplier {
@@ -49,6 +51,21 @@ public final class AppendApplier {
   private long excessBytes;
 
   public CommandResult applyAppend(StreamWriter stream, AppendRequest request) {
+    return applyAppend(stream, request, stream::createRecord);
+  }
+
+  /** Whether {@code stream} has an event with the id and the content of {@code event}. */
+  static boolean hasEvent(StreamWriter stream, Event event) {
+    long offset = findStoredOffsets(stream, List.of(event))[0];
+    StreamRecord record =
+        offset < 0 || stream.state.log.isTrimmed(stream.keys, offset)
+            ? null
+            : stream.state.log.findRecord(stream.keys, offset);
+    return record != null && isRepeat(stream.state, record.getEvent(), event);
+  }
+
+  CommandResult applyAppend(
+      StreamWriter stream, AppendRequest request, Supplier<StreamRecord.Builder> createRecord) {
     long firstOffset = stream.getNextOffset();
     long earlierExcessBytes = excessBytes;
     Map<EventId, Original> originals = new HashMap<>();
@@ -98,7 +115,7 @@ public final class AppendApplier {
     for (Event event : newEvents) {
       long offset =
           stream.appendRecord(
-              stream.createRecord().setImported(request.getImported()).setEvent(event).build());
+              createRecord.get().setImported(request.getImported()).setEvent(event).build());
       stream.store.insert(
           createIdKey(stream, event), OffsetValue.newBuilder().setOffset(offset).build());
       updateMaxId(stream, event.getId(), offset);

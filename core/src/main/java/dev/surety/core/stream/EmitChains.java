@@ -1,5 +1,6 @@
 package dev.surety.core.stream;
 
+import dev.surety.core.state.DerivedIds;
 import dev.surety.core.state.StreamWriter;
 import dev.surety.core.state.Table;
 import dev.surety.core.store.Key;
@@ -7,7 +8,9 @@ import dev.surety.protocol.EmitCount;
 import dev.surety.protocol.EventOutput;
 import dev.surety.protocol.Limits;
 import dev.surety.protocol.Rule;
+import dev.surety.protocol.SentEvents;
 import dev.surety.protocol.StreamRecord;
+import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * Ends a loop of emitted events. For each root, an event that was not emitted, it counts the events
  * that are emitted for the root's emitted descendants. A limit on the depth would not end a loop
  * that doubles.
+ *
+ * <p>Sent events count too. Their root is in another stream, so they carry a negative id in place
+ * of its offset, and each stream of a loop has its own count.
  */
 public final class EmitChains {
   /** Each event of the largest output can emit ten more. */
@@ -34,7 +40,8 @@ public final class EmitChains {
   /** Returns why {@code outputs} cannot be committed, or null. It stores nothing. */
   public @Nullable String addOutputs(List<EventOutput> outputs) {
     for (EventOutput output : outputs) {
-      if (output.getEmittedEventsCount() == 0) {
+      int eventCount = countEvents(output);
+      if (eventCount == 0) {
         continue;
       }
       StreamRecord source = stream.state.log.getRecord(stream.keys, output.getSourceOffset());
@@ -43,11 +50,14 @@ public final class EmitChains {
       }
       long rootOffset = source.getEmitRootOffset();
       int count = counts.computeIfAbsent(rootOffset, this::loadCount);
-      counts.put(rootOffset, count + output.getEmittedEventsCount());
-      if (count + output.getEmittedEventsCount() > MAX_EVENT_COUNT) {
-        return ("emitted events: the limit is %d for the emitted descendants of the event at offset"
-                + " %d. If this is no loop, retry the event, which restarts the count")
-            .formatted(MAX_EVENT_COUNT, rootOffset);
+      counts.put(rootOffset, count + eventCount);
+      if (count + eventCount > MAX_EVENT_COUNT) {
+        String descendants =
+            rootOffset < 0
+                ? "descendants of one sent event in this stream"
+                : "emitted descendants of the event at offset " + rootOffset;
+        return ("emitted events: the limit is %d for the %s. If this is no loop, retry the event, which restarts the count")
+            .formatted(MAX_EVENT_COUNT, descendants);
       }
     }
     return null;
@@ -74,6 +84,24 @@ public final class EmitChains {
       emitted.setEmitRootOffset(
           source.hasEmitRootOffset() ? source.getEmitRootOffset() : sourceOffset);
     }
+  }
+
+  /** Returns the id under which other streams count the descendants of {@code source}. */
+  public static long getChainId(StreamWriter stream, long sourceOffset, StreamRecord source) {
+    long rootOffset = source.hasEmitRootOffset() ? source.getEmitRootOffset() : sourceOffset;
+    if (rootOffset < 0) {
+      return rootOffset;
+    }
+    byte[] rootKey = stream.keys.createKey(Table.EMIT_COUNTS, rootOffset).getBytes();
+    return ByteBuffer.wrap(DerivedIds.createDigest().digest(rootKey)).getLong() | Long.MIN_VALUE;
+  }
+
+  private static int countEvents(EventOutput output) {
+    int count = output.getEmittedEventsCount();
+    for (int index = 0; index < output.getObligationsCount(); index++) {
+      count += SentEvents.isProvider(output.getObligations(index).getProvider()) ? 1 : 0;
+    }
+    return count;
   }
 
   private int loadCount(long rootOffset) {

@@ -39,7 +39,7 @@ public final class ApiException extends RuntimeException {
       case ERROR_CODE_FORBIDDEN -> 403;
       case ERROR_CODE_TRIMMED -> 410;
       case ERROR_CODE_NOT_FOUND -> 404;
-      case ERROR_CODE_CONFLICT -> 409;
+      case ERROR_CODE_UNDELIVERABLE, ERROR_CODE_CONFLICT -> 409;
       case ERROR_CODE_TOO_LARGE -> 413;
       case ERROR_CODE_OVERLOADED -> 429;
       case ERROR_CODE_NOT_LEADER, ERROR_CODE_UNAVAILABLE, ERROR_CODE_NOT_ARCHIVED -> 503;

@@ -40,6 +40,13 @@ record SenderMessages(
   }
 
   @Override
+  public void sendToStream(PartitionRequest request, Consumer<PartitionResponse> onResponse) {
+    router
+        .routeRequest(request)
+        .thenAccept(response -> partitionThread.execute(() -> onResponse.accept(response)));
+  }
+
+  @Override
   public void forwardToLeader(PartitionRequest request, Consumer<PartitionResponse> onResponse) {
     evidenceFile.addRequest(request);
     router

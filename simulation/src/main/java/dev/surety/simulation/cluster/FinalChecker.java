@@ -56,6 +56,9 @@ final class FinalChecker {
       BillingChecker.checkSteps(records);
     }
     FindingChecker.checkStream(stream, records, checker.getState(stream).getOutcomeLog());
+    if (!cluster.restoresCopies) {
+      checker.sentEvents.checkStream(stream);
+    }
     Set<String> eventIds = new HashSet<>();
     long nonceSum = 0;
     long missingTimerCount = 0;
@@ -72,6 +75,7 @@ final class FinalChecker {
         missingTimerCount += order.timerMs() >= 0 ? 1 : 0;
         missingEchoCount += order.emitsEcho() ? 1 : 0;
       } else if (record.hasObligationRecorded()
+          && !record.getObligationRecorded().hasLineage()
           && !record.getObligationRecorded().hasResubmittedFromOffset()) {
         nonceSum +=
             Long.parseLong(

@@ -19,6 +19,7 @@ import dev.surety.protocol.EvidenceKind;
 import dev.surety.protocol.PartitionRequest;
 import dev.surety.protocol.PartitionResponse;
 import dev.surety.protocol.Sender;
+import dev.surety.protocol.StreamHash;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -303,6 +304,12 @@ final class NodeProcess implements Clock {
               receiveFrom(target, onStopped);
             }
           });
+    }
+
+    @Override
+    public void sendToStream(PartitionRequest request, Consumer<PartitionResponse> onResponse) {
+      new Peers(StreamHash.getPartition(request.getStream(), Scenario.PARTITION_COUNT))
+          .forwardToLeader(request, onResponse);
     }
 
     @Override

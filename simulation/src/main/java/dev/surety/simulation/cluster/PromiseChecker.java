@@ -24,6 +24,7 @@ import dev.surety.protocol.OpenObligation;
 import dev.surety.protocol.Outcome;
 import dev.surety.protocol.Rate;
 import dev.surety.protocol.ReadResponse;
+import dev.surety.protocol.SentEvents;
 import dev.surety.protocol.StreamHash;
 import dev.surety.protocol.StreamRecord;
 import dev.surety.simulation.Promises;
@@ -90,6 +91,7 @@ final class PromiseChecker {
   final DeployChecker deploys = new DeployChecker();
   final RerunChecker reruns = new RerunChecker();
   final RestoreChecker restores = new RestoreChecker();
+  final SentEventChecker sentEvents = new SentEventChecker(this);
   final ArchiveChecker archive = new ArchiveChecker();
 
   private final Scenario scenario;
@@ -154,6 +156,7 @@ final class PromiseChecker {
       while (records.size() < machine.getState().getHead(keys).getNextOffset()) {
         StreamRecord record = machine.getState().log.getRecord(keys, records.size());
         restores.checkRecord(stream, records, record);
+        sentEvents.checkRecord(stream, record);
         checkRecord(new ObligationId(stream, records.size()), record);
         deploys.checkRecord(stream, records.size(), record);
         reruns.checkRecord(records, record);
@@ -475,6 +478,10 @@ final class PromiseChecker {
     Tracked tracked = getTracked(id);
     require(tracked.settled == null, "second outcome", id);
     tracked.settled = settled;
+    if (SentEvents.isProvider(settled.getProvider())) {
+      sentEvents.checkOutcome(id.stream(), settled);
+      return;
+    }
     Outcome outcome = settled.getOutcome();
     require(Promises.isTrueOutcome(outcome, tracked.effectCount), "untrue outcome", settled);
     if (comparesWork) {

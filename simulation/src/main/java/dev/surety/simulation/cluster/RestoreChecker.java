@@ -74,6 +74,10 @@ final class RestoreChecker {
     return getOldOffsets(stream).get((int) offset);
   }
 
+  void markOld(String stream, int offset) {
+    getOldOffsets(stream).set(offset);
+  }
+
   boolean isDenied(ObligationId id) {
     return deniedIds.contains(id);
   }

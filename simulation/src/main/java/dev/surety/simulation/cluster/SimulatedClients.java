@@ -47,6 +47,7 @@ final class SimulatedClients {
     timeline.repeatWhile(cluster::hasFaults, intervalMs, this::appendEvents);
     timeline.repeatWhile(cluster::hasFaults, intervalMs, this::readStream);
     timeline.repeatWhile(cluster::hasFaults, intervalMs * 2, this::cancelObligation);
+    cluster.startCourier(this);
     if (cluster.rerunsEvents) {
       timeline.repeatWhile(
           cluster::hasFaults, intervalMs / 3, new SimulatedReruns(cluster, this)::runAction);

@@ -48,6 +48,13 @@ public final class SimulatedCluster {
   /** From this seed on, runs also roll back a processor and then remove it. */
   public static final long FIRST_REMOVAL_SEED = 9_000_000_000L;
 
+  /**
+   * The seeds of each range above, and those from 0, send events between streams from this offset
+   * on.
+   */
+  public static final long SENT_EVENT_SEED_OFFSET = 70_000_000;
+
+  private static final long RANGE_SEED_COUNT = 100_000_000;
   private static final long EVIDENCE_TIMEOUT_MS = 120_000;
   private static final long SETTLE_TIMEOUT_MS = 3_600_000;
   private static final int WORKER_COUNT = 2;
@@ -80,6 +87,7 @@ public final class SimulatedCluster {
 
   private final List<SimulatedWorker> workers = new ArrayList<>();
 
+  private final @Nullable SimulatedCourier courier;
   private final int restoreCount;
   private final boolean runsBilling;
   private final boolean rebuilds;
@@ -102,6 +110,7 @@ public final class SimulatedCluster {
     rerunsEvents = seed >= FIRST_RERUN_SEED;
     removesProcessor = seed >= FIRST_REMOVAL_SEED;
     changesDeclarations = seed % 3 == 0;
+    courier = seed % RANGE_SEED_COUNT >= SENT_EVENT_SEED_OFFSET ? new SimulatedCourier(this) : null;
     workerFaults = new SimulatedWorkerFaults(timeline, seed % 11 == 4);
     maxLaneCount =
         seed % 11 < 3 ? 4 + (int) (seed % 11) * 2 : PartitionSettings.DEFAULT_MAX_LANE_COUNT;
@@ -130,6 +139,12 @@ public final class SimulatedCluster {
       return new SimulatedCluster(seed).run();
     } catch (AssertionError | RuntimeException e) {
       throw new AssertionError("seed " + seed + ": " + e.getMessage(), e);
+    }
+  }
+
+  void startCourier(SimulatedClients clients) {
+    if (courier != null) {
+      courier.startAppends(clients);
     }
   }
 
@@ -399,6 +414,9 @@ public final class SimulatedCluster {
       processors.add(
           runsBilling ? SimulatedBilling.loadProcessor() : SimulatedProcessors.loadChain());
     }
+    if (courier != null) {
+      processors.add(courier.loadProcessor());
+    }
     MetadataCommand registration =
         RegistrationPolicy.createRegistration(
             processors.stream().map(LoadedProcessor::definition).toList());
@@ -426,6 +444,7 @@ public final class SimulatedCluster {
     Map<String, Long> counts = new TreeMap<>(checker.deploys.counts);
     counts.putAll(checker.archive.counts);
     counts.putAll(workerFaults.counts);
+    counts.putAll(checker.sentEvents.counts);
     for (String stream : SimulatedClients.STREAMS) {
       for (var record : checker.getRecords(stream)) {
         counts.merge(RecordEvents.getType(record), 1L, Long::sum);

@@ -105,7 +105,8 @@ final class SimulatedProcessors {
             .build(),
         (event, context) -> {
           if (event.outcome().orElseThrow() instanceof Outcome.Fulfilled fulfilled
-              && !fulfilled.obligation().target().equals(CHAIN_ID)) {
+              && !fulfilled.obligation().target().equals(CHAIN_ID)
+              && !fulfilled.obligation().processorId().equals(SimulatedCourier.ID)) {
             context.recordObligation(
                 Obligation.of(fulfilled.obligation().provider(), CHAIN_ID, 0)
                     .withTag(CHAIN_ID + "/" + fulfilled.obligation().tag()));

@@ -40,6 +40,11 @@ record Detector(String searchMethod, String argument, List<Path> additionalClass
     return new Detector("simulateArchiveSeeds", violationPattern, List.of());
   }
 
+  /** As {@link #simulate}, with the seeds that send events and restore copies. */
+  static Detector simulateSentEvents(String violationPattern) {
+    return new Detector("simulateSentEvents", violationPattern, List.of());
+  }
+
   /** As {@link #simulate}, with the seeds that run the billing processor. */
   static Detector simulateBilling(String violationPattern) {
     return new Detector("simulateBillingSeeds", violationPattern, List.of());

@@ -63,6 +63,11 @@ public final class ViolationSearch {
         violationPattern);
   }
 
+  public static boolean simulateSentEvents(String violationPattern) {
+    long firstSeed = SimulatedCluster.FIRST_BILLING_SEED + SimulatedCluster.SENT_EVENT_SEED_OFFSET;
+    return searchSeeds(index -> SimulatedCluster.runSeed(firstSeed + index), violationPattern);
+  }
+
   public static boolean simulateConsensus(String violationPattern) {
     return searchSeeds(ConsensusSimulation::runSeed, violationPattern);
   }

@@ -9,6 +9,7 @@ import dev.surety.protocol.ObligationRequest;
 import dev.surety.protocol.OverduePolicy;
 import dev.surety.protocol.ProcessorDefinition;
 import dev.surety.protocol.RoundedTime;
+import dev.surety.protocol.SentEvents;
 import dev.surety.protocol.TimerChange;
 import dev.surety.sdk.Json;
 import dev.surety.sdk.Obligation;
@@ -80,6 +81,17 @@ final class EventContext extends StateTransaction implements ProcessorContext {
   public void emitEvent(String type, Object data) {
     getOutput()
         .addEmittedEvents(Event.newBuilder().setType(type).setData(encodeData("event data", data)));
+  }
+
+  @Override
+  public void sendEvent(String stream, String type, Object data) {
+    getOutput()
+        .addObligations(
+            ObligationRequest.newBuilder()
+                .setProvider(SentEvents.PROVIDER_NAME)
+                .setTarget(stream)
+                .setOperation(type)
+                .setPayloadJson(encodeData("event data", data)));
   }
 
   @Override

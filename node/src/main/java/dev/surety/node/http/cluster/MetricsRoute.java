@@ -17,6 +17,7 @@ import dev.surety.protocol.ProcessorDefinition;
 import dev.surety.protocol.ProcessorStatistics;
 import dev.surety.protocol.ProviderDefinition;
 import dev.surety.protocol.ReplicaStatus;
+import dev.surety.protocol.SentEvents;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Tags;
@@ -110,7 +111,7 @@ public final class MetricsRoute {
     status = api.backend().status().getLocalStatus();
     providerStatuses = api.backend().providerStatuses().get();
     for (ProviderDefinition provider :
-        api.backend().metadata().getMetadata().getConfiguration().getProvidersList()) {
+        SentEvents.listProviders(api.backend().metadata().getMetadata().getConfiguration())) {
       providers.put(provider.getName(), provider);
       if (statistics.listMissingPartitions().isEmpty()
           && registeredProviders.add(provider.getName())) {

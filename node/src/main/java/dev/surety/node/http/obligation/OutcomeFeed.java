@@ -23,6 +23,7 @@ import dev.surety.protocol.ProcessorDefinition;
 import dev.surety.protocol.ProviderDefinition;
 import dev.surety.protocol.ReadOutcomesRequest;
 import dev.surety.protocol.ReadOutcomesResponse;
+import dev.surety.protocol.SentEvents;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumMap;
@@ -177,7 +178,7 @@ final class OutcomeFeed {
         .setProvider(
             parseName(
                 "provider",
-                configuration.getProvidersList().stream()
+                SentEvents.listProviders(configuration).stream()
                     .map(ProviderDefinition::getName)
                     .toList()))
         .setProcessorId(

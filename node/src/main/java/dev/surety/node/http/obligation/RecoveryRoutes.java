@@ -17,6 +17,7 @@ import dev.surety.protocol.Cause;
 import dev.surety.protocol.ClusterConfiguration;
 import dev.surety.protocol.Rule;
 import dev.surety.protocol.Selector;
+import dev.surety.protocol.SentEvents;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -110,7 +111,7 @@ public final class RecoveryRoutes {
   private static void requireKnownNames(Selector selector, ClusterConfiguration configuration) {
     String provider = selector.getProvider();
     if (!provider.isEmpty()
-        && configuration.getProvidersList().stream()
+        && SentEvents.listProviders(configuration).stream()
             .noneMatch(each -> each.getName().equals(provider))) {
       throw new ApiException(404, "provider: " + Refusals.quoteValue(provider) + " is not defined");
     }

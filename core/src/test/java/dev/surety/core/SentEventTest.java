@@ -1,0 +1,136 @@
+package dev.surety.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.surety.core.state.StreamKeys;
+import dev.surety.protocol.Event;
+import dev.surety.protocol.ObligationRequest;
+import dev.surety.protocol.OperatorRequest;
+import dev.surety.protocol.OutcomeKind;
+import dev.surety.protocol.SentEvents;
+import dev.surety.protocol.StreamRecord;
+import dev.surety.protocol.WaitReason;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class SentEventTest extends OperatorTestBase {
+  private static final String TARGET = "organization";
+
+  @Test
+  void deliversMoreThanOneBatchInOrder() {
+    sendOnOrder(1_000);
+    appendEvents("order1");
+    runWorker();
+
+    assertThat(listReceived())
+        .extracting(event -> event.getData().toStringUtf8())
+        .isEqualTo(IntStream.range(0, 1_000).mapToObj(String::valueOf).toList());
+    assertThat(listReceived().getFirst().getAttributesMap()).containsEntry("sourcestream", STREAM);
+    assertThat(getOutcomeKind(1_000)).isEqualTo(OutcomeKind.OUTCOME_KIND_FULFILLED);
+    assertThat(fixture.calls).isEmpty();
+  }
+
+  @Test
+  void eachHalfWaitsForTheArchive() {
+    fixture.configure(next -> next.setArchive(ArchiveBarrierTest.BARRIER));
+    fixture.uploadLog();
+    fixture.uploadsStalled = true;
+    sendOnOrder(3);
+    appendEvents("order1");
+    runWorker();
+    assertThat(listReceived()).isEmpty();
+    assertThat(fixture.getObligation(STREAM, 1).getWaitReason())
+        .isEqualTo(WaitReason.WAIT_REASON_ARCHIVE);
+
+    fixture.uploadLog();
+    assertThat(listReceived()).hasSize(3);
+    assertThat(getOutcomeKind(1)).isEqualTo(OutcomeKind.OUTCOME_KIND_UNSPECIFIED);
+
+    fixture.uploadLog();
+    assertThat(getOutcomeKind(3)).isEqualTo(OutcomeKind.OUTCOME_KIND_FULFILLED);
+  }
+
+  @Test
+  void refusesACancelAndDeliversAfterAnOutage() {
+    fixture.forwardingFails = true;
+    sendOnOrder(1);
+    appendEvents("order1");
+    runWorker();
+
+    var response = fixture.operate(STREAM, OperatorRequest.newBuilder().setCancelOffset(1));
+    assertThat(response.getError().getMessage()).startsWith("A sent event cannot be cancelled");
+
+    fixture.forwardingFails = false;
+    runWorker();
+    assertThat(listReceived()).hasSize(1);
+  }
+
+  @Test
+  void parksALoopThroughAnotherStream() {
+    code =
+        (event, output) -> {
+          boolean isFromTarget =
+              event.getAttributesOrDefault("sourcestream", TARGET).equals(TARGET);
+          if (event.getType().equals("order")) {
+            output.addObligations(createSend(isFromTarget ? TARGET : STREAM, "order", 0));
+            for (int index = 1; isFromTarget && index < 10_000; index++) {
+              output.addEmittedEventsBuilder().setType("ignored");
+            }
+          }
+        };
+    deployVersion(1, "order");
+    appendEvents("order1");
+    runWorker();
+
+    assertThat(getFailure().getParked()).isTrue();
+    assertThat(getFailure().getError()).contains("100000 for the descendants of one sent event");
+  }
+
+  @Test
+  void failsAnEventThatSendsWithATtl() {
+    code = (event, output) -> output.addObligations(createSend(TARGET, "usage", 0).setTtlMs(5));
+    appendEvents("order1");
+    runWorker();
+
+    assertThat(getFailure().getError()).contains("A sent event can have no TTL");
+    assertThat(listReceived()).isEmpty();
+  }
+
+  private void sendOnOrder(int count) {
+    code =
+        (event, output) -> {
+          for (int index = 0; event.getType().equals("order") && index < count; index++) {
+            output.addObligations(createSend(TARGET, "usage", index));
+          }
+        };
+  }
+
+  private static ObligationRequest.Builder createSend(String stream, String type, int data) {
+    return ObligationRequest.newBuilder()
+        .setProvider(SentEvents.PROVIDER_NAME)
+        .setTarget(stream)
+        .setOperation(type)
+        .setPayloadJson(ByteString.copyFromUtf8(String.valueOf(data)));
+  }
+
+  private OutcomeKind getOutcomeKind(long offset) {
+    return fixture.getObligation(STREAM, offset).getSettled().getOutcome().getKind();
+  }
+
+  private List<Event> listReceived() {
+    var state = fixture.partition.getState();
+    var keys = new StreamKeys(TARGET);
+    return state
+        .log
+        .getRecords(
+            keys,
+            state.log.getFirstOffset(keys),
+            state.getHead(keys).getNextOffset(),
+            Long.MAX_VALUE)
+        .stream()
+        .map(StreamRecord::getEvent)
+        .toList();
+  }
+}
