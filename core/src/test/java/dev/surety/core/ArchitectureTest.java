@@ -38,6 +38,7 @@ class ArchitectureTest {
         .that()
         .resideOutsideOfPackages(
             "..core.apply",
+            "..core.erasure",
             "..core.obligation",
             "..core.processor",
             "..core.replay",

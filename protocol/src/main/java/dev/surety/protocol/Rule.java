@@ -13,6 +13,8 @@ public enum Rule {
   EMIT_ROOTS(2),
   /** Events can have encoded attributes. */
   ENCODED_ATTRIBUTES(2),
+  /** A stream can be erased. */
+  ERASURES(3),
   /** An emitted event inherits its source's tracestate. */
   INHERITED_TRACESTATE(2),
   /** A head has a filter of the stream's lanes. */

@@ -20,7 +20,10 @@ public final class StreamHash {
 
   /** Each partition owns one contiguous range of hashes, so that it can be split. */
   public static int getPartition(String stream, int partitionCount) {
-    long hash = Integer.toUnsignedLong(hashStream(stream.getBytes(UTF_8)));
-    return (int) ((hash * partitionCount) >>> 32);
+    return getPartitionOfHash(hashStream(stream.getBytes(UTF_8)), partitionCount);
+  }
+
+  static int getPartitionOfHash(int hash, int partitionCount) {
+    return (int) ((Integer.toUnsignedLong(hash) * partitionCount) >>> 32);
   }
 }

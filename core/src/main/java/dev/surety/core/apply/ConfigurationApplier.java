@@ -2,6 +2,7 @@ package dev.surety.core.apply;
 
 import static java.util.stream.Collectors.toSet;
 
+import dev.surety.core.erasure.ErasureApplier;
 import dev.surety.core.obligation.BarrierApplier;
 import dev.surety.core.obligation.ObligationIndexes;
 import dev.surety.core.obligation.WithheldIndex;
@@ -25,6 +26,7 @@ import dev.surety.protocol.ClusterConfiguration;
 import dev.surety.protocol.Declarations;
 import dev.surety.protocol.DeltaBaseException;
 import dev.surety.protocol.Deployments;
+import dev.surety.protocol.ErasurePage;
 import dev.surety.protocol.PartitionHeader;
 import dev.surety.protocol.ProcessorDefinition;
 import dev.surety.protocol.ProviderDefinition;
@@ -104,7 +106,21 @@ public final class ConfigurationApplier {
     if (!state.isApplying(Rule.BUILD_IDS)) {
       Builds.addRecordedBuilds(state, old.getBuildsList(), offered.getBuildsList());
     }
+    for (ErasurePage page : offered.getRestoredErasuresMap().values()) {
+      page.getErasuresList().forEach(erasure -> ErasureApplier.repeatErasure(state, erasure));
+    }
     return CommandResult.APPLIED;
+  }
+
+  /** Returns {@code offered} with only the restored erasures that {@code partition} may lack. */
+  public static ClusterConfiguration selectErasures(
+      ClusterConfiguration applied, ClusterConfiguration offered, int partition) {
+    ClusterConfiguration.Builder selected = offered.toBuilder().clearRestoredErasures();
+    if (offered.getRecoveryCount() > applied.getRecoveryCount()
+        && offered.containsRestoredErasures(partition)) {
+      selected.putRestoredErasures(partition, offered.getRestoredErasuresOrThrow(partition));
+    }
+    return selected.build();
   }
 
   /** Returns {@code offered} for a Configure command, with only the accounts that have changed. */
@@ -206,6 +222,7 @@ public final class ConfigurationApplier {
     offered.getProvidersList().forEach(provider -> providers.put(provider.getName(), provider));
     return offered.toBuilder()
         .setFeatureVersion(Math.max(old.getFeatureVersion(), offered.getFeatureVersion()))
+        .clearRestoredErasures()
         .clearProcessors()
         .addAllProcessors(processors.values())
         .clearProviders()

@@ -1,6 +1,8 @@
 package dev.surety.core.apply;
 
 import com.google.protobuf.ByteString;
+import dev.surety.core.erasure.ErasureApplier;
+import dev.surety.core.erasure.PurgeApplier;
 import dev.surety.core.memory.PartitionMemory;
 import dev.surety.core.obligation.BarrierApplier;
 import dev.surety.core.obligation.CleanupApplier;
@@ -176,6 +178,9 @@ public final class StateMachine {
 
   private CommandResult applyCommand(
       Command command, AppendApplier appends, StateObserver observer, TimeRange now) {
+    if (state.getErasures().isErased(command.getStream())) {
+      return CommandResult.ERASED;
+    }
     var stream = new StreamWriter(state, command.getStream(), observer, now);
     CommandResult result;
     try {
@@ -226,6 +231,9 @@ public final class StateMachine {
           CredentialHistory.applyConfirmation(state, command.getConfirmCredentials());
       case ADVANCE_BACKFILL ->
           ConfigurationApplier.applyBackfill(state, command.getAdvanceBackfill(), observer, nowMs);
+      case ERASE -> ErasureApplier.applyErase(stream, command.getErase());
+      case ADVANCE_PURGE -> new PurgeApplier(state, nowMs).applyStep();
+      case ERASED -> CommandResult.ERASED;
       case COMMAND_NOT_SET -> throw EntryVersions.createUnknownCommandError();
     };
   }

@@ -88,6 +88,11 @@ public final class Dispatcher {
     hosts.unparkHost(new Host.Id(stream, processorId));
   }
 
+  /** Removes the parked hosts of an erased stream. The others find no checkpoint in their turn. */
+  public void reviewParkedHosts(String stream) {
+    List.copyOf(hosts.queues).forEach(queue -> reviewParkedHost(stream, queue.processorId));
+  }
+
   /** Starts nothing more for one host until {@link #resumePausedHost}. */
   public void pauseHost(String stream, String processorId) {
     hosts.setPausedId(new Host.Id(stream, processorId));

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 
 /**
@@ -41,6 +42,8 @@ public final class CommandBatcher {
   /** Smaller commands are bounded by their count, and skip the shared counter. */
   private static final int MIN_BUDGETED_BYTES = 4 << 10;
 
+  private static final Command ERASED = Command.newBuilder().setErased(true).build();
+
   private final LeaderLog log;
   private final Clock clock;
   private final EntryPacer pacer;
@@ -53,6 +56,7 @@ public final class CommandBatcher {
   private final List<Submission> laneCycles = new ArrayList<>();
 
   private final Deque<List<Submission>> inFlight = new ArrayDeque<>();
+  private Predicate<String> isErased = stream -> false;
   private int featureVersion;
   private long queuedBytes;
   private long queuedCostBytes;
@@ -80,6 +84,11 @@ public final class CommandBatcher {
     this.log = log;
     this.clock = clock;
     pacer = new EntryPacer(log.getLanePriority());
+  }
+
+  /** Keeps the name and data of each stream that matches {@code check} out of later entries. */
+  public void setErasureCheck(Predicate<String> check) {
+    isErased = check;
   }
 
   public EntryPacer getPacer() {
@@ -207,7 +216,8 @@ public final class CommandBatcher {
             .setTimeMs(now.latestMs())
             .setTimeUncertaintyMs(now.getUncertaintyMs());
     for (Submission submission : submissions) {
-      batch.addCommands(submission.command());
+      Command command = submission.command();
+      batch.addCommands(isErased.test(command.getStream()) ? ERASED : command);
       // The entry that raises the version is the first one of the new version.
       featureVersion =
           Math.max(featureVersion, submission.command().getConfigure().getFeatureVersion());

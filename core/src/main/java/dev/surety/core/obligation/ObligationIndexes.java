@@ -13,6 +13,7 @@ import dev.surety.core.store.Key;
 import dev.surety.protocol.IndexObligations;
 import dev.surety.protocol.OpenObligation;
 import dev.surety.protocol.PartitionHeader;
+import dev.surety.protocol.ProviderCounts;
 import dev.surety.protocol.Rule;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -69,6 +70,15 @@ public final class ObligationIndexes {
     if (stream.state.hasCommitted(Rule.OBLIGATION_INDEXES)) {
       moveEntries(stream, offset, findStored(stream, offset), next);
     }
+  }
+
+  /** Deletes an erased stream's open obligation, which gets no outcome. */
+  public static void discardObligation(StreamWriter stream, long offset) {
+    OpenObligation stored = Objects.requireNonNull(findStored(stream, offset));
+    moveEntries(stream, offset, stored, null);
+    stream.store.delete(stream.keys.createKey(Table.OPEN_OBLIGATIONS, offset));
+    ProviderCounts.Builder counts = stream.state.editCounts(stored.getProvider());
+    counts.setOpenCount(counts.getOpenCount() - 1);
   }
 
   static void insertEntries(StreamWriter stream, long offset, OpenObligation recorded) {

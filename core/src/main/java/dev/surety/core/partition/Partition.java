@@ -175,6 +175,7 @@ public final class Partition {
             settings.memory().commands,
             getState().getFeatureVersion(),
             command -> CommandCosts.estimateWrittenBytes(getState(), command));
+    batcher.setErasureCheck(getState().getErasures()::isErased);
     var wakes = new WakeQueue();
     var context =
         new LeaderContext(
@@ -327,7 +328,9 @@ public final class Partition {
               Command.newBuilder()
                   .setConfigure(
                       ConfigurationApplier.encodeConfiguration(
-                          getConfiguration(), offeredConfiguration)),
+                          getConfiguration(),
+                          ConfigurationApplier.selectErasures(
+                              getConfiguration(), offeredConfiguration, index))),
               result -> configuring = false);
     }
     CommandBatcher batcher = current.context.batcher();

@@ -7,6 +7,7 @@ import dev.surety.core.admission.AppendAdmission;
 import dev.surety.core.dispatch.Dispatcher;
 import dev.surety.core.leader.BackfillRunner;
 import dev.surety.core.leader.LeaderContext;
+import dev.surety.core.leader.PurgeRunner;
 import dev.surety.core.leader.TimerRunner;
 import dev.surety.core.leader.UnconfirmedTimers;
 import dev.surety.core.memory.PartitionMemory;
@@ -33,6 +34,7 @@ final class PartitionLeader implements StateObserver {
   private final TimerRunner timers;
   private final CleanupRunner cleanups;
   private final BackfillRunner backfill;
+  private final PurgeRunner purge;
   private final UnconfirmedTimers unconfirmedTimers;
 
   /** The lowest difference between wall and monotonic time since the last step forward. */
@@ -50,6 +52,7 @@ final class PartitionLeader implements StateObserver {
             context, log, dispatcher, reconciler, cleanups, unconfirmedTimers, appends);
     timers = new TimerRunner(context);
     backfill = new BackfillRunner(context);
+    purge = new PurgeRunner(context);
   }
 
   /** Returns the monotonic time at which there is more to do. */
@@ -59,6 +62,7 @@ final class PartitionLeader implements StateObserver {
     followClockStep(nowMs - NANOSECONDS.toMillis(nowNs));
     context.wakes().runDue(nowNs);
     context.barrier().runPending();
+    purge.advancePurge();
     if (context.barrier().awaitsConfirmation()) {
       // If history is lost after all, an outcome that is recorded now can be false.
       context.batcher().proposeBatches();
@@ -112,6 +116,12 @@ final class PartitionLeader implements StateObserver {
     if (behind && keepsMark()) {
       dispatcher.markStream(stream);
     }
+  }
+
+  @Override
+  public void onStreamErased(String stream) {
+    requests.markStream(stream);
+    context.scheduleAfter(0, () -> dispatcher.reviewParkedHosts(stream));
   }
 
   @Override

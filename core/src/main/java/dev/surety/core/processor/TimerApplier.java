@@ -106,6 +106,11 @@ public final class TimerApplier {
     return true;
   }
 
+  /** Deletes the timer of an erased stream. */
+  public static void discardTimer(StreamWriter stream, Key key) {
+    deleteTimer(stream, key, stream.state.getTimer(key));
+  }
+
   private static void deleteTimer(StreamWriter stream, Key key, PendingTimer timer) {
     stream.store.delete(key);
     stream.store.delete(createDueKey(key, timer));

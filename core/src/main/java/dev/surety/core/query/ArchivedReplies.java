@@ -34,14 +34,19 @@ final class ArchivedReplies {
   private ArchivedReplies() {}
 
   static boolean isOperatorChange(PartitionRequest request) {
-    return request.hasOperator() || (request.hasBulk() && !request.getBulk().getDryRun());
+    return request.hasOperator()
+        || request.hasErase()
+        || (request.hasBulk() && !request.getBulk().getDryRun());
   }
 
   static Consumer<PartitionResponse> delayReply(
       LeaderContext context, PartitionRequest request, Consumer<PartitionResponse> onResponse) {
     if ((request.hasAppend() && !request.getAppend().hasSent())
         || request.hasLateEvidence()
-        || request.hasGetStatistics()) {
+        || request.hasGetStatistics()
+        || request.hasAdvanceLog()
+        || request.hasGetErasure()
+        || request.hasListErasures()) {
       return onResponse;
     }
     return response -> {

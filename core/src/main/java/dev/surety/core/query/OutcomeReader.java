@@ -62,7 +62,8 @@ final class OutcomeReader {
         && byteCount < Responses.MAX_PAGE_BYTES) {
       int index = (int) (position % OutcomeLog.CHUNK_SIZE);
       FindingEntry finding = findFinding(chunk, index);
-      if (matchesFilter(request, chunk, index)
+      if (!isErased(chunk.getStreams(index))
+          && matchesFilter(request, chunk, index)
           && matchesCause(request, chunk.getCauses(index), finding)) {
         ObligationView view =
             obligations
@@ -83,6 +84,10 @@ final class OutcomeReader {
     return PartitionResponse.newBuilder()
         .setOutcomes(page.setNextPosition(position).setCaughtUp(position == endPosition))
         .build();
+  }
+
+  private boolean isErased(String stream) {
+    return stream.isEmpty() || context.state().getErasures().isErased(stream);
   }
 
   /** Whether the request has a time range that can include an outcome which the log lacks. */

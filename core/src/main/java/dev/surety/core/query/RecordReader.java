@@ -90,7 +90,8 @@ final class RecordReader {
       // The tails of one stream usually wait at one offset, so they share a page.
       Map<Range, PartitionResponse> pages = new HashMap<>();
       for (Waiter waiter : List.copyOf(waiters.getOrDefault(keys.getStream(), Set.of()))) {
-        if (waiter.range.fromOffset() < endOffset) {
+        if (waiter.range.fromOffset() < endOffset
+            || context.state().getErasures().isErased(keys.getStream())) {
           answerWaiter(
               keys.getStream(),
               waiter,
@@ -121,6 +122,9 @@ final class RecordReader {
   }
 
   private PartitionResponse readPage(StreamKeys keys, Range range) {
+    if (context.state().getErasures().isErased(keys.getStream())) {
+      return Responses.ERASED;
+    }
     long fromOffset = range.fromOffset();
     long endOffset = context.state().getHead(keys).getNextOffset();
     ReadResponse.Builder page =

@@ -55,6 +55,7 @@ public final class RequestHandler {
   private final StreamViewReader streams;
   private final ObligationQueries obligations;
   private final OutcomeReader outcomes;
+  private final ErasureRequests erasures;
   private final CleanupRunner cleanups;
   private final UnconfirmedTimers unconfirmedTimers;
   private final AppendAdmission appends;
@@ -80,6 +81,7 @@ public final class RequestHandler {
     streams = new StreamViewReader(context, dispatcher);
     obligations = new ObligationQueries(state, reconciler);
     outcomes = new OutcomeReader(context, obligations);
+    erasures = new ErasureRequests(context);
   }
 
   public void handleRequest(PartitionRequest request, Consumer<PartitionResponse> onReply) {
@@ -115,6 +117,14 @@ public final class RequestHandler {
               onResponse);
         }
       }
+      case ERASE -> {
+        if (isExpired(request)) {
+          onResponse.accept(EXPIRED);
+        } else {
+          erasures.eraseStream(request.getStream(), request.getErase(), onResponse);
+        }
+      }
+      case ADVANCE_LOG -> erasures.advanceLog(onResponse);
       case LATE_EVIDENCE ->
           submitCommand(
               command.setRecordEvidence(request.getLateEvidence()),
@@ -129,6 +139,8 @@ public final class RequestHandler {
           LIST_STREAMS,
           BULK,
           READ_OUTCOMES,
+          GET_ERASURE,
+          LIST_ERASURES,
           GET_STATISTICS ->
           log.confirmLeadership(
               () -> answerRead(request, onResponse), () -> onResponse.accept(Responses.NOT_LEADER));
@@ -227,6 +239,12 @@ public final class RequestHandler {
       onResponse.accept(Responses.NOT_LEADER);
     } else if (isExpired(request)) {
       onResponse.accept(EXPIRED);
+    } else if (request.hasGetErasure()) {
+      onResponse.accept(erasures.getErasure(request.getStream()));
+    } else if (request.hasListErasures()) {
+      onResponse.accept(erasures.listErasures(request.getListErasures()));
+    } else if (state.getErasures().isErased(request.getStream())) {
+      onResponse.accept(Responses.ERASED);
     } else if (request.hasRead()) {
       records.readRecords(keys, request.getRead(), onResponse);
     } else if (request.hasListObligations()) {
@@ -263,6 +281,9 @@ public final class RequestHandler {
   /** Describes the obligation that an operator acted on, or else the stream. */
   private PartitionResponse finishOperatorRequest(
       String stream, OperatorRequest request, List<Long> offsets) {
+    if (state.getErasures().isErased(stream)) {
+      return Responses.ERASED; // By a later command of the same entry.
+    }
     if (request.hasSkip()) {
       dispatcher.reviewParkedHost(stream, request.getSkip().getProcessorId());
     }
@@ -313,6 +334,7 @@ public final class RequestHandler {
                 behindScanner.getFirstPassReadCount() + finder.getRecoveryReadCount());
     dispatcher.addStatistics(statistics);
     context.usage().addStatistics(request, statistics);
+    erasures.removeErasedStreams(statistics);
     state
         .getProviderCounts()
         .forEach(

@@ -2,6 +2,7 @@ package dev.surety.core.query;
 
 import com.google.protobuf.ByteString;
 import dev.surety.core.state.TrimmedException;
+import dev.surety.core.state.CommandResult;
 import dev.surety.core.store.Key;
 import dev.surety.protocol.ErrorCode;
 import dev.surety.protocol.PartitionResponse;
@@ -12,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 public final class Responses {
   public static final PartitionResponse NOT_LEADER =
       createError(ErrorCode.ERROR_CODE_NOT_LEADER, "This node does not lead the partition");
+
+  public static final PartitionResponse ERASED =
+      createError(CommandResult.ERASED.code(), CommandResult.ERASED.message());
 
   /** A page ends after the item that reaches this size. */
   public static final int MAX_PAGE_BYTES = 4 << 20;

@@ -151,6 +151,9 @@ final class StreamViewReader {
 
   private PartitionResponse createResponse(
       StreamKeys keys, GetStreamRequest request, ByteString encodedState) {
+    if (state.getErasures().isErased(keys.getStream())) {
+      return Responses.ERASED;
+    }
     StreamView.Builder view =
         StreamView.newBuilder()
             .setHead(HeadUpdater.describeHead(state, keys, dispatcher::findSuccessor));

@@ -111,7 +111,7 @@ public final class CleanupRunner {
   private void requestPermit(ObligationId id, int failureCount) {
     var keys = new StreamKeys(id.stream());
     PendingCleanup cleanup = context.state().findCleanup(keys, id.offset());
-    if (cleanup == null) {
+    if (cleanup == null || context.state().getErasures().isErased(id.stream())) {
       failures.remove(id);
       trackedIds.remove(id);
       return;
@@ -164,6 +164,12 @@ public final class CleanupRunner {
       return;
     }
     tickets.remove(id);
+    if (context.state().getErasures().isErased(id.stream())) {
+      permit.cancel();
+      failures.remove(id);
+      trackedIds.remove(id);
+      return;
+    }
     OpenObligation obligation = cleanup.getObligation();
     // The pinned credentials may never work again, so every second call uses the current settings.
     boolean usesPinned = failureCount % 2 == 0;

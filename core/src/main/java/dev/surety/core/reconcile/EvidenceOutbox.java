@@ -24,7 +24,9 @@ public final class EvidenceOutbox {
 
   /** A conflict means that the state machine has seen the evidence, and that it adds nothing. */
   public static boolean isCommitted(PartitionResponse response) {
-    return !response.hasError() || response.getError().getCode() == ErrorCode.ERROR_CODE_CONFLICT;
+    return !response.hasError()
+        || response.getError().getCode() == ErrorCode.ERROR_CODE_CONFLICT
+        || response.getError().getCode() == ErrorCode.ERROR_CODE_ERASED;
   }
 
   public void forwardEvidence(PartitionRequest request, Runnable onCommitted) {

@@ -10,6 +10,10 @@ public sealed interface CommandResult {
   /** The state has moved on since the command was proposed. */
   CommandResult STALE = new Rejected(ErrorCode.ERROR_CODE_CONFLICT, "The command is out of date");
 
+  Rejected ERASED =
+      new Rejected(
+          ErrorCode.ERROR_CODE_ERASED, "stream: it was erased, and its name cannot be used again");
+
   /** The term ended before the command was applied. It may still be. */
   CommandResult UNKNOWN =
       new Rejected(

@@ -112,6 +112,19 @@ final class HeadCache {
     }
   }
 
+  void deleteHead(StreamKeys keys) {
+    ParsedHead parsed = findParsedHead(keys.getStream());
+    if (parsed != null) {
+      parsed.dirty = false;
+      evictHead(parsed);
+    }
+    byte[] encoded = encodedHeads.remove(keys.getStream());
+    if (encoded != null) {
+      encodedBytes -= estimateBytes(keys.getStream(), encoded);
+    }
+    store.delete(keys.createKey(Table.STREAMS));
+  }
+
   /** Brings the store up to date, as a flush or a scan of the heads requires. */
   void writeDirtyHeads() {
     parsedHeads.values().forEach(this::writeIfDirty);

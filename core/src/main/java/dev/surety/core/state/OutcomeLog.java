@@ -9,6 +9,7 @@ import dev.surety.protocol.OutcomeChunk;
 import dev.surety.protocol.OutcomeChunkOrBuilder;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 
 /**
  * The order in which a partition's obligations settled, or got a finding. Outcomes are stored in
@@ -97,6 +98,24 @@ public final class OutcomeLog {
                 .addAllEarlierCauses(earlierCauses))
         .setTotalFindingCount(getFindingCount() + 1);
     appendOutcome(stream, finding, timeMs);
+  }
+
+  /** Empties the names in one chunk that match {@code isErased}. Outcomes keep their positions. */
+  public void clearStreams(long number, Predicate<String> isErased) {
+    boolean isLast = number == lastChunk.getNumber();
+    OutcomeChunk.Builder chunk = isLast ? lastChunk : ((OutcomeChunk) getChunk(number)).toBuilder();
+    boolean isChanged = false;
+    for (int index = 0; index < chunk.getStreamsCount(); index++) {
+      if (isErased.test(chunk.getStreams(index))) {
+        chunk.setStreams(index, "");
+        isChanged = true;
+      }
+    }
+    if (isChanged && isLast) {
+      dirty = true;
+    } else if (isChanged) {
+      store.put(createKey(number), chunk.build());
+    }
   }
 
   void writeLastChunk() {

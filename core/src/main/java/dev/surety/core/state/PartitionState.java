@@ -52,6 +52,7 @@ public final class PartitionState {
   private final Map<String, ProviderCounts.Builder> counts = new HashMap<>();
   private final HeadCache heads;
   private final OutcomeLog outcomes;
+  private final Erasures erasures;
   private PartitionHeader header = PartitionHeader.getDefaultInstance();
 
   /** The header includes the whole configuration, so it is encoded only once for each flush. */
@@ -69,6 +70,7 @@ public final class PartitionState {
     heads = new HeadCache(store, memory);
     log = new StreamLog(store, heads, this::getFeatureVersion);
     outcomes = new OutcomeLog(store);
+    erasures = new Erasures(store, heads);
     loadCachedValues();
   }
 
@@ -206,6 +208,10 @@ public final class PartitionState {
     return timer == null ? PendingTimer.getDefaultInstance() : timer;
   }
 
+  public Erasures getErasures() {
+    return erasures;
+  }
+
   public OutcomeLog getOutcomeLog() {
     return outcomes;
   }
@@ -321,7 +327,7 @@ public final class PartitionState {
     Key start = from == null || from.compareTo(prefix) < 0 ? prefix : from;
     return start.compareTo(end) >= 0
         ? new BufferedStore.Page<>(List.of(), null)
-        : store.scan(start, end, limit, parser);
+        : erasures.omitErased(store.scan(start, end, limit, parser));
   }
 
   public long getBufferCapacityBytes() {
@@ -415,6 +421,7 @@ public final class PartitionState {
     archive = storedArchive == null ? ArchiveState.getDefaultInstance() : storedArchive;
     heads.clear();
     outcomes.loadLastChunk();
+    erasures.loadProgress();
     counts.clear();
     indexConfiguration();
   }

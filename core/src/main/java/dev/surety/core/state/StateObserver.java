@@ -18,6 +18,8 @@ public interface StateObserver {
 
   default void onObligationSettled(String stream, long offset, OpenObligation obligation) {}
 
+  default void onStreamErased(String stream) {}
+
   default void onCleanupScheduled(String stream, long offset, long dueAtMs) {}
 
   default void onTimerSet(long dueAtMs) {}

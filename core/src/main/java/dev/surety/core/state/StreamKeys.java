@@ -51,6 +51,10 @@ public final class StreamKeys {
     return new Key(key);
   }
 
+  int getHash() {
+    return ByteBuffer.wrap(allocateKey(Table.STREAMS, 0)).getInt(1);
+  }
+
   public static String parseStream(Key key) {
     return readText(ByteBuffer.wrap(key.getBytes()).position(NAME_START));
   }

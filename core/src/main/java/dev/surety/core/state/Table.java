@@ -4,6 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.surety.core.store.Key;
 import java.nio.ByteBuffer;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The tables of a partition's store. A tag is the first byte of a key and can never change. The
@@ -28,6 +31,10 @@ public enum Table {
   PROVIDER_COUNTS('N', Scope.PARTITION),
   /** Chunk number to a full OutcomeChunk. The key without a number has the last chunk. */
   OUTCOMES('O', Scope.STREAM_VALUES),
+  /** Erasure id to Erasure. The key without an id has the ErasureProgress. */
+  ERASURES('F', Scope.PARTITION),
+  /** Erasure number to the BytesValue with its id. The key without a number has a filter. */
+  ERASURE_IDS('Q', Scope.PARTITION),
   /** Stream to StreamHead. */
   STREAMS('S', Scope.STREAM),
   /** Stream and offset to StreamRecord. */
@@ -74,6 +81,8 @@ public enum Table {
   CREDENTIALS('h', Scope.PARTITION),
   /** The streams and offsets of the withheld obligations that await a finding or a resubmit. */
   WITHHELD('i', Scope.STREAM_OFFSET),
+  /** Erasure number to PendingErasure. */
+  PENDING_ERASURES('k', Scope.STREAM_VALUES),
   /** The LaneHead of each lane. */
   LANE_HEADS('l', Scope.STREAM_INDEX),
   /** Stream and offset to OpenObligation. */
@@ -95,7 +104,8 @@ public enum Table {
     STREAM_NAME,
     /**
      * The stream's name is not at the start of the key. Each entry is a function of an entry in a
-     * table that is keyed by stream, and must be deleted with it.
+     * table that is keyed by stream, and must be deleted with it. Except in LANE_HEADS, the key is
+     * a time followed by that entry's key.
      */
     STREAM_INDEX,
     /** Its values name streams, so an erasure needs code for this table. */
@@ -107,6 +117,10 @@ public enum Table {
     }
   }
 
+  /** In the order of their keys. */
+  public static final List<Table> BY_TAG =
+      Stream.of(values()).sorted(Comparator.comparing(Table::getTag)).toList();
+
   private final byte tag;
   private final Scope scope;
 
@@ -117,6 +131,10 @@ public enum Table {
 
   public Scope getScope() {
     return scope;
+  }
+
+  static Table findTable(Key key) {
+    return BY_TAG.stream().filter(table -> table.tag == key.getBytes()[0]).findAny().orElseThrow();
   }
 
   byte getTag() {
@@ -135,6 +153,10 @@ public enum Table {
             .putLong(number)
             .put(suffix)
             .array());
+  }
+
+  public Key createKey(byte[] suffix) {
+    return new Key(ByteBuffer.allocate(1 + suffix.length).put(tag).put(suffix).array());
   }
 
   public Key createKey(String name) {

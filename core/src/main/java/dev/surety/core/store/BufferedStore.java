@@ -1,6 +1,7 @@
 package dev.surety.core.store;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Empty;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
@@ -50,6 +51,9 @@ public final class BufferedStore {
 
   /** A page ends after the stored value with which it reaches this size. */
   private static final int MAX_SCAN_BYTES = 4 << 20;
+
+  /** Bounds the pages that it takes to pass buffered deletions. */
+  private static final int MIN_LIST_PAGE_SIZE = 256;
 
   private final BaseStore base;
   private final PartitionMemory memory;
@@ -228,6 +232,20 @@ public final class BufferedStore {
       from = page.nextKey();
     }
     return entries;
+  }
+
+  /**
+   * Returns the first {@code limit} keys of one table with {@code from <= key < to}. Unlike a page
+   * of {@link #scan}, the result does not depend on when changes were flushed.
+   */
+  public List<Key> listKeys(Key from, Key to, int limit) {
+    List<Key> keys = new ArrayList<>();
+    for (Key next = from; next != null && next.compareTo(to) < 0 && keys.size() < limit; ) {
+      Page<Empty> page = scan(next, to, Math.max(limit, MIN_LIST_PAGE_SIZE), Empty.parser());
+      page.entries().stream().limit(limit - keys.size()).forEach(entry -> keys.add(entry.key()));
+      next = page.nextKey();
+    }
+    return keys;
   }
 
   /** Returns the changes since the last flush, for {@link #addEncodedChanges} of another store. */

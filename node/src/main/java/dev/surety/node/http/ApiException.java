@@ -37,7 +37,7 @@ public final class ApiException extends RuntimeException {
     return switch (code) {
       case ERROR_CODE_INVALID -> 400;
       case ERROR_CODE_FORBIDDEN -> 403;
-      case ERROR_CODE_TRIMMED -> 410;
+      case ERROR_CODE_TRIMMED, ERROR_CODE_ERASED -> 410;
       case ERROR_CODE_NOT_FOUND -> 404;
       case ERROR_CODE_UNDELIVERABLE, ERROR_CODE_CONFLICT -> 409;
       case ERROR_CODE_TOO_LARGE -> 413;
