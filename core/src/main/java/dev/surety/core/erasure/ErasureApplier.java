@@ -109,7 +109,10 @@ public final class ErasureApplier {
     PendingErasure.Builder pending = PendingErasure.newBuilder();
     if (keys != null) {
       StreamHead head = state.getHead(keys);
-      pending.setStream(keys.getStream()).setNextOffset(head.getFirstOffset()).setEndOffset(head.getNextOffset());
+      pending
+          .setStream(keys.getStream())
+          .setNextOffset(head.getFirstOffset())
+          .setEndOffset(head.getNextOffset());
       erasure.setRecordCount(pending.getEndOffset() - pending.getNextOffset());
       state.getErasures().deleteHead(keys);
     }

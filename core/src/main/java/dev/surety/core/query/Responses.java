@@ -1,8 +1,8 @@
 package dev.surety.core.query;
 
 import com.google.protobuf.ByteString;
-import dev.surety.core.state.TrimmedException;
 import dev.surety.core.state.CommandResult;
+import dev.surety.core.state.TrimmedException;
 import dev.surety.core.store.Key;
 import dev.surety.protocol.ErrorCode;
 import dev.surety.protocol.PartitionResponse;

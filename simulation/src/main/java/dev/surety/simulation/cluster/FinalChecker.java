@@ -9,6 +9,7 @@ import dev.surety.core.store.BaseStore;
 import dev.surety.core.store.Key;
 import dev.surety.protocol.Checkpoint;
 import dev.surety.protocol.EntryWriters;
+import dev.surety.protocol.StreamHash;
 import dev.surety.protocol.StreamRecord;
 import dev.surety.sdk.StateKey;
 import dev.surety.simulation.cluster.SimulatedProcessors.Order;
@@ -49,6 +50,10 @@ final class FinalChecker {
   }
 
   void checkStream(String stream, boolean rebuilt) {
+    BaseStore store = checker.stores.get(StreamHash.getPartition(stream, Scenario.PARTITION_COUNT));
+    if (checker.erasures.checkStream(stream, checker.getState(stream), store)) {
+      return;
+    }
     List<StreamRecord> records = checker.getRecords(stream);
     checker.deploys.checkStream(stream, checker.getState(stream));
     if (cluster.getConfiguration().getProcessorsList().stream()

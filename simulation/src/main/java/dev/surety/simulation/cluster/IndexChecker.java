@@ -15,6 +15,7 @@ import dev.surety.protocol.Cause;
 import dev.surety.protocol.OffsetValue;
 import dev.surety.protocol.OpenObligation;
 import dev.surety.protocol.Rule;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -70,6 +71,13 @@ final class IndexChecker {
 
   private static <T extends MessageLite> List<BufferedStore.Entry<T>> listEntries(
       PartitionState state, Table table, Parser<T> parser) {
-    return state.store.scanAll(table.createKey(), parser);
+    // A scan omits erased streams, of which ErasureChecker requires that nothing is left.
+    List<BufferedStore.Entry<T>> entries = new ArrayList<>();
+    for (Key from = table.createKey(); from != null; ) {
+      BufferedStore.Page<T> page = state.scan(table.createKey(), from, 1024, parser);
+      entries.addAll(page.entries());
+      from = page.nextKey();
+    }
+    return entries;
   }
 }

@@ -93,6 +93,7 @@ final class PromiseChecker {
   final RestoreChecker restores = new RestoreChecker();
   final SentEventChecker sentEvents = new SentEventChecker(this);
   final ArchiveChecker archive = new ArchiveChecker();
+  final ErasureChecker erasures = new ErasureChecker();
 
   private final Scenario scenario;
 
@@ -130,6 +131,10 @@ final class PromiseChecker {
     return machines.get(StreamHash.getPartition(stream, Scenario.PARTITION_COUNT)).getState();
   }
 
+  boolean isErased(String stream) {
+    return getState(stream).getErasures().isErased(stream);
+  }
+
   List<StreamRecord> getRecords(String stream) {
     return streams.computeIfAbsent(stream, ignored -> new ArrayList<>());
   }
@@ -151,10 +156,10 @@ final class PromiseChecker {
       }
     }
     for (String stream : applyBatch(partition, batch)) {
-      var keys = new StreamKeys(stream);
       List<StreamRecord> records = getRecords(stream);
-      while (records.size() < machine.getState().getHead(keys).getNextOffset()) {
-        StreamRecord record = machine.getState().log.getRecord(keys, records.size());
+      while (records.size() < erasures.getEndOffset(stream)) {
+        erasures.checkActivity(stream);
+        StreamRecord record = erasures.getRecord(machine.getState(), stream, records.size());
         restores.checkRecord(stream, records, record);
         sentEvents.checkRecord(stream, record);
         checkRecord(new ObligationId(stream, records.size()), record);
@@ -170,6 +175,7 @@ final class PromiseChecker {
   private List<String> applyBatch(int partition, CommandBatch batch) {
     StateMachine machine = machines.get(partition);
     deploys.recordBatch(partition, batch);
+    erasures.checkEntry(machine.getState(), batch);
     List<String> changedStreams = new ArrayList<>();
     var results =
         machine.applyBatch(
@@ -180,12 +186,19 @@ final class PromiseChecker {
               public void onStreamChanged(String stream, boolean behind) {
                 changedStreams.add(stream);
                 deploys.recordBacklog(stream, machine.getState());
+                erasures.recordChange(stream, machine.getState());
+              }
+
+              @Override
+              public void onStreamErased(String stream) {
+                erasures.checkErasure(stream, machine.getState(), batch, getRecords(stream).size());
               }
             });
 
     deploys.recordResults(partition, batch, results);
     for (int index = 0; index < results.size(); index++) {
-      if (results.get(index) instanceof CommandResult.AttemptStarted started) {
+      if (results.get(index) instanceof CommandResult.AttemptStarted started
+          && !isErased(batch.getCommands(index).getStream())) {
         var keys = new StreamKeys(batch.getCommands(index).getStream());
         recordAttempt(
             machine.getState(),
@@ -216,7 +229,7 @@ final class PromiseChecker {
     Map<String, Integer> endOffsets = new HashMap<>();
     for (CommandBatch batch : log) {
       for (String stream : applyBatch(partition, batch)) {
-        int endOffset = (int) getState(stream).getHead(new StreamKeys(stream)).getNextOffset();
+        int endOffset = (int) erasures.getEndOffset(stream);
         for (int offset = endOffsets.getOrDefault(stream, 0); offset < endOffset; offset++) {
           deploys.checkRecord(stream, offset, getRecords(stream).get(offset));
         }
@@ -235,6 +248,7 @@ final class PromiseChecker {
   /** Like {@link #restoreLogs}, but no work counts as old, and every promise holds as before. */
   void restoreArchive(List<List<CommandBatch>> logs) {
     restoreLogs(logs, archive::checkLoss);
+    erasures.checkArchivedLog(this::getState);
     for (ObligationId id : obligations.keySet()) {
       var keys = new StreamKeys(id.stream());
       OpenObligation open = getState(id.stream()).findOpenObligation(keys, id.offset());
@@ -250,6 +264,7 @@ final class PromiseChecker {
 
   private void restoreLogs(List<List<CommandBatch>> logs, LossListener onLoss) {
     deploys.clearHistory();
+    erasures.startRestore();
     for (int partition = 0; partition < logs.size(); partition++) {
       replayLog(partition, logs.get(partition));
     }
@@ -265,7 +280,7 @@ final class PromiseChecker {
   }
 
   private void restoreStream(String stream, List<StreamRecord> records, LossListener onLoss) {
-    long endOffset = getState(stream).getHead(new StreamKeys(stream)).getNextOffset();
+    long endOffset = erasures.getEndOffset(stream);
     List<StreamRecord> lostRecords = records.subList((int) endOffset, records.size());
     onLoss.handleLoss(stream, (int) endOffset, lostRecords);
     lostRecords.clear();
@@ -300,6 +315,7 @@ final class PromiseChecker {
   void checkRequest(ProviderCall call) {
     Tracked tracked = getTracked(call.id());
     restores.checkRequest(call, tracked.settled == null);
+    erasures.checkActivity(call.id().stream());
     tracked.abortWritten |= call.kind() == CallKind.CALL_KIND_ABORT;
     if (call.kind() == CallKind.CALL_KIND_SEND) {
       time.checkSend(call);
@@ -352,7 +368,8 @@ final class PromiseChecker {
     obligations.forEach(
         (id, tracked) -> {
           if (tracked.witnesses.stream().filter(NodeProcess::isAlive).count()
-              > tracked.committedProofCount) {
+                  > tracked.committedProofCount
+              && !isErased(id.stream())) {
             ids.add(id);
           }
         });

@@ -3,6 +3,7 @@ package dev.surety.simulation.cluster;
 import dev.surety.core.processor.Failures;
 import dev.surety.core.state.StreamKeys;
 import dev.surety.protocol.AppendRequest;
+import dev.surety.protocol.ErrorCode;
 import dev.surety.protocol.Event;
 import dev.surety.protocol.FailureReason;
 import dev.surety.protocol.GetObligationRequest;
@@ -48,6 +49,9 @@ final class SimulatedClients {
     timeline.repeatWhile(cluster::hasFaults, intervalMs, this::readStream);
     timeline.repeatWhile(cluster::hasFaults, intervalMs * 2, this::cancelObligation);
     cluster.startCourier(this);
+    if (cluster.erasesStreams) {
+      SimulatedErasures.startErasures(cluster, this);
+    }
     if (cluster.rerunsEvents) {
       timeline.repeatWhile(
           cluster::hasFaults, intervalMs / 3, new SimulatedReruns(cluster, this)::runAction);
@@ -159,6 +163,10 @@ final class SimulatedClients {
         response -> {
           if (response.hasAppend() && !cluster.drawFault(0.1)) {
             cluster.checker.checkAcknowledgement(stream, append, response.getAppend());
+            unacknowledged.remove(append);
+          } else if (response.getError().getCode() == ErrorCode.ERROR_CODE_ERASED) {
+            PromiseChecker.require(
+                cluster.checker.isErased(stream), "append is refused as erased", stream);
             unacknowledged.remove(append);
           }
         });

@@ -34,6 +34,9 @@ import org.jspecify.annotations.Nullable;
  * obligation has settled.
  */
 public final class SimulatedCluster {
+  /** Ten million seeds from here erase streams, and so do their sums with the seeds below. */
+  public static final long FIRST_ERASURE_SEED = 60_000_000;
+
   /** From here to {@link #FIRST_BILLING_SEED}, each seed has an archive, and loses every disk. */
   public static final long FIRST_ARCHIVE_SEED = 800_000_000;
 
@@ -83,6 +86,7 @@ public final class SimulatedCluster {
   final List<NodeProcess> processes = new ArrayList<>();
   final boolean restoresCopies;
   final boolean rerunsEvents;
+  final boolean erasesStreams;
   int permitLeaseMs = IssuerLease.MIN_DURATION_MS;
 
   private final List<SimulatedWorker> workers = new ArrayList<>();
@@ -108,6 +112,7 @@ public final class SimulatedCluster {
     // Not drawn, so that the other seeds, which include the regression seeds, keep their runs.
     replacesMachines = seed % 4 == 1;
     rerunsEvents = seed >= FIRST_RERUN_SEED;
+    erasesStreams = SimulatedErasures.isErasureSeed(seed);
     removesProcessor = seed >= FIRST_REMOVAL_SEED;
     changesDeclarations = seed % 3 == 0;
     courier = seed % RANGE_SEED_COUNT >= SENT_EVENT_SEED_OFFSET ? new SimulatedCourier(this) : null;
@@ -206,6 +211,7 @@ public final class SimulatedCluster {
     publishConfiguration(
         setProvidersPaused(true)
             .setRecoveryCount(recoveryCount)
+            .putAllRestoredErasures(checker.erasures.listArchivedErasures(checker::getState))
             .setLossyRecoveryCount(recoveryCount));
   }
 
@@ -344,7 +350,8 @@ public final class SimulatedCluster {
     for (int index = 0; index < logs.size(); index++) {
       var state = checker.machines.get(index).getState();
       if (state.getConfiguration().getVersion() < configuration.getVersion()
-          || state.getBackfill() != null) {
+          || state.getBackfill() != null
+          || state.getErasures().hasPendingWork()) {
         return false;
       }
       for (SimulatedNode node : nodes) {
@@ -443,6 +450,7 @@ public final class SimulatedCluster {
   private Map<String, Long> countRecords() {
     Map<String, Long> counts = new TreeMap<>(checker.deploys.counts);
     counts.putAll(checker.archive.counts);
+    counts.putAll(checker.erasures.counts);
     counts.putAll(workerFaults.counts);
     counts.putAll(checker.sentEvents.counts);
     for (String stream : SimulatedClients.STREAMS) {

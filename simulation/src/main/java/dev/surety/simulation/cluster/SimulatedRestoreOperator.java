@@ -37,7 +37,8 @@ record SimulatedRestoreOperator(SimulatedCluster cluster, SimulatedClients clien
   /** Requires that the providers have finished every request of the lost history. */
   void reviewStream(String stream) {
     if (getState(stream).getConfiguration().getRecoveryCount()
-        < cluster.getConfiguration().getRecoveryCount()) {
+            < cluster.getConfiguration().getRecoveryCount()
+        || cluster.checker.isErased(stream)) {
       return;
     }
     confirmTimers(stream);
@@ -66,7 +67,7 @@ record SimulatedRestoreOperator(SimulatedCluster cluster, SimulatedClients clien
 
   /** Denies the settled obligation at {@code offset}, if that is true. */
   void denyIfAbsent(String stream, long offset) {
-    if (isAbsent(getRecorded(stream, offset))) {
+    if (!cluster.checker.isErased(stream) && isAbsent(getRecorded(stream, offset))) {
       reportFinding(stream, offset);
     }
   }
