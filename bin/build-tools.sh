@@ -4,7 +4,7 @@ source "$repository_root/cli/src/main/distribution/bin/find-java.sh"
 # The languages other than Java. docs/testing.md describes the scripts in sdks/LANGUAGE.
 sdks=()
 for sdk_script in "$repository_root"/sdks/*/build; do
-  if [[ -x $sdk_script ]]; then sdks+=("$(basename "${sdk_script%/*}")"); fi
+  sdks+=("$(basename "${sdk_script%/*}")")
 done
 
 # Runs Maven on a JDK 25 in the repository's root.

@@ -188,6 +188,7 @@ public final class TestKitServer {
           case "never_answered" -> Reply.neverAnswered();
           default -> throw new IllegalArgumentException("kind: unknown value " + kind);
         };
+    reply = request.has("code") ? reply.withCode(getText(request, "code")) : reply;
     reply = findDuration(request, "pending_ms").map(reply::afterPending).orElse(reply);
     String lost = request.path("lost").asText();
     return switch (lost) {
@@ -221,6 +222,7 @@ public final class TestKitServer {
         "stream", effect.stream(),
         "target", effect.target(),
         "account", effect.account(),
+        "operation", effect.operation(),
         "payload_json", new String(Json.encode("payload", effect.payload()), UTF_8),
         "idempotency_key", effect.idempotencyKey(),
         "time_ms", effect.time().toEpochMilli());

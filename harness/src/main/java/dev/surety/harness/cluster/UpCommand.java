@@ -35,7 +35,9 @@ public final class UpCommand implements Runnable {
   @Option(names = "--workers", paramLabel = "COUNT", description = "Worker count.")
   int workerCount = 2;
 
-  @Option(names = "--port", description = "The first of the cluster's 100 ports.")
+  @Option(
+      names = "--port",
+      description = "The first of the cluster's 100 ports, or 0 for any free range.")
   int port = 7400;
 
   @Option(
@@ -79,9 +81,10 @@ public final class UpCommand implements Runnable {
           command.commandLine(), "omit --archive: a restored cluster continues --restore-from");
     }
     PrintWriter out = command.commandLine().getOut();
+    PortRange ports = port == 0 ? PortRange.findFreeRange() : new PortRange(port);
     var options =
         new ClusterOptions(
-            directory, new PortRange(port), nodeCount, workerCount, configFile, processorsJar, tls);
+            directory, ports, nodeCount, workerCount, configFile, processorsJar, tls);
     try (var cluster = new LocalCluster(options)) {
       if (connectorsJar != null) {
         Path jar = connectorsJar.toAbsolutePath();

@@ -1,0 +1,4 @@
+import { runWorker } from '@surety/sdk';
+import { processors } from './processors.ts';
+
+void runWorker(processors);

@@ -1,0 +1,10 @@
+export type { Event } from './event.ts';
+export { formatJson, JsonNumber, parseJson } from './json.ts';
+export type { Finding, Outcome, SettledObligation, Timer } from './outcome.ts';
+export { FINDING_EVENT_TYPE, OUTCOME_EVENT_TYPE } from './outcome.ts';
+export type { MigrationContext, Obligation, Processor, ProcessorContext, ProcessorState } from './processor.ts';
+export { defineProcessor } from './processor.ts';
+export { bigInteger, decimal } from './schemas.ts';
+export { defineStateKey, type StateKey, type StateKeyOptions } from './state-key.ts';
+export { parseWorkerOptions, type WorkerOptions } from './worker/options.ts';
+export { runWorker, startWorker, type Worker } from './worker/worker.ts';

@@ -1,0 +1,86 @@
+import assert from 'node:assert/strict';
+import { test } from 'node:test';
+import { bigInteger, decimal, defineStateKey, formatJson, JsonNumber, parseJson } from '@surety/sdk';
+import { z } from 'zod';
+import { normalizeNumber } from '../src/json.ts';
+
+test('a number is a number only if that is exact', () => {
+  assert.deepEqual(
+    parseJson('[9007199254740991,19.99,19.90,1e3,1e300,0.30000000000000004,-0.0]'),
+    [9007199254740991, 19.99, 19.9, 1000, 1e300, 0.30000000000000004, -0],
+  );
+  assert.deepEqual(parseJson('{"a": 9007199254740992,"b":[\n-9223372036854775807]}'), {
+    a: 9007199254740992n,
+    b: [-9223372036854775807n],
+  });
+  for (const text of ['1234567890123456.78', '0.1000000000000000000000000001', '1e400', '1e-400', '1.0E16', '3e-324']) {
+    assert.deepEqual(parseJson(text), new JsonNumber(text));
+  }
+});
+
+test('random numbers keep their value', () => {
+  let seed = Number(process.env.SURETY_SEED ?? 1) % 2_147_483_646 || 1;
+  const drawInteger = (bound: number) => {
+    seed = (Math.abs(seed) * 48_271) % 2_147_483_647;
+    return seed % bound;
+  };
+  const drawDigits = (count: number) => Array.from({ length: count }, () => drawInteger(10)).join('');
+  for (let count = 0; count < 50_000; count++) {
+    const whole = drawInteger(4) === 0 ? '0' : `${1 + drawInteger(9)}${drawDigits(drawInteger(22))}`;
+    const fraction = drawInteger(2) === 0 ? '' : `.${drawDigits(1 + drawInteger(20))}`;
+    const text = `${drawInteger(2) ? '-' : ''}${whole}${fraction}${drawInteger(3) ? '' : `e${drawInteger(700) - 350}`}`;
+    assert.equal(normalizeNumber(formatJson(parseJson(`[${text}]`)).slice(1, -1)), normalizeNumber(text), text);
+  }
+});
+
+test('digits in a string stay text, also beside an inexact number and many escapes', () => {
+  const value = { ':12345678901234567890': '",12345678901234567890', escapes: '\\"'.repeat(250_000), id: 2n ** 70n };
+  assert.deepEqual(parseJson(formatJson(value)), value);
+  assert.equal(formatJson(parseJson('{"__proto__":18014398509481985}')), '{"__proto__":18014398509481985}');
+});
+
+test('formatJson names a value that JSON would lose', () => {
+  const cyclic: unknown[] = [];
+  cyclic.push(cyclic, cyclic);
+  const values = [
+    Number.NaN,
+    Infinity,
+    2 ** 53,
+    new Map([[1, 2]]),
+    new Set(),
+    () => 1,
+    [undefined],
+    new Date(Number.NaN),
+  ];
+  for (const value of [...values, new Array(1), Promise.resolve(), cyclic]) {
+    assert.throws(() => formatJson({ field: value }, 'payload'), /^TypeError: payload\.field/);
+  }
+  assert.equal(formatJson({ absent: undefined, at: new Date(0) }), '{"at":"1970-01-01T00:00:00.000Z"}');
+});
+
+test('a schema for doubles refuses an inexact number', () => {
+  for (const text of ['9007199254740993', '1234567890123456.78']) {
+    assert.throws(() => defineStateKey('amount', z.number()).decodeValue(parseJson(text)), /state "amount"/);
+  }
+  assert.throws(() => Number(new JsonNumber('1234567890123456.78')), /would be rounded/);
+});
+
+test('a state value comes back equal', () => {
+  const key = defineStateKey('account', z.object({ id: bigInteger, balance: decimal, openedAt: z.coerce.date() }));
+  for (const [id, balance] of [[5n, '0.1'] as const, [2n ** 63n - 1n, '1234567890123456.78'] as const]) {
+    const value = { id, balance, openedAt: new Date(1234) };
+    assert.deepEqual(key.decodeValue(parseJson(key.formatValue(value))), value);
+  }
+  assert.equal(defineStateKey('price', decimal).formatValue('19.90'), '19.90');
+});
+
+test('a state value that would not come back equal is refused', () => {
+  const extended = { total: 1, note: 'lost' };
+  assert.throws(() => defineStateKey('a', z.object({ total: z.int() })).formatValue(extended), /"a"\.note: would not/);
+  assert.throws(() => defineStateKey('a', z.date()).formatValue(new Date()), /cannot be read back/);
+  assert.throws(() => defineStateKey('a', z.bigint()).formatValue(1n), /cannot be read back/);
+  assert.throws(() => defineStateKey('a', z.unknown()).formatValue(new Date()), /would not be read back/);
+  assert.throws(() => defineStateKey('a', z.string().trim()).formatValue(' 1'), /would not be read back/);
+  assert.throws(() => defineStateKey('a', decimal).formatValue('1,5'), /expected a JSON number/);
+  assert.throws(() => defineStateKey('a', z.int()).forId('\ud800'), /unpaired surrogate/);
+});
