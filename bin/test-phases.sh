@@ -105,14 +105,13 @@ test_package() {
   check_links installation/surety-*/{,docs/}*.md
 }
 
-# Takes the language. Its SDK is built and tested in a copy of the distribution, outside the checkout.
+# Takes the language. Its build writes among the sources, which other phases are reading.
 test_sdk() {
-  work_directory=$(mktemp -d)
-  trap 'rm -rf "$work_directory"' EXIT
+  copy_sources
   export SURETY_HOME=$work_directory/surety
   cp -Rp cli/target/surety "$SURETY_HOME"
-  "sdks/$1/build" "$SURETY_HOME/sdks/$1"
-  "sdks/$1/test"
+  "$work_directory/sources/sdks/$1/build" "$SURETY_HOME/sdks/$1"
+  "$work_directory/sources/sdks/$1/test"
 }
 
 # Takes Markdown files, whose relative links must all exist.
