@@ -126,6 +126,8 @@ public enum Rule {
 
   /** A rotation keeps the grace period of earlier secrets. */
   EARLIER_TOKEN_SECRETS(2),
+  /** The metadata has the number of replicas of each group. */
+  REPLICA_COUNT(3),
   /** A command can forbid sending a secret to a new URL. */
   SECRET_URL_CHECK(2),
   /** A recovery suspends scoped tokens until an operator confirms them. */

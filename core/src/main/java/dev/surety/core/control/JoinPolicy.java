@@ -3,7 +3,7 @@ package dev.surety.core.control;
 import dev.surety.core.control.ControlAction.DelayJoin;
 import dev.surety.core.control.ControlAction.StopNode;
 import dev.surety.core.metadata.Groups;
-import dev.surety.core.metadata.PlacementPolicy;
+import dev.surety.core.metadata.ReplicaCounts;
 import dev.surety.protocol.ClusterMetadata;
 import dev.surety.protocol.CreateCluster;
 import dev.surety.protocol.MetadataCommand;
@@ -74,7 +74,9 @@ record JoinPolicy(ControllerOptions options) {
       }
     }
     List<String> ids = options.peerIds().isEmpty() ? List.of(options.nodeId()) : options.peerIds();
-    List<String> voterIds = ids.subList(0, Math.min(ids.size(), PlacementPolicy.REPLICA_COUNT));
+    int replicaCount = options.creation().getReplicaCount();
+    List<String> voterIds =
+        ids.subList(0, Math.min(ids.size(), ReplicaCounts.resolveCount(replicaCount)));
     CreateCluster.Builder command = options.creation().toBuilder().addAllMetadataVoterIds(voterIds);
     for (String id : ids) {
       NodeStatus status = observed.nodes().get(id);
@@ -91,7 +93,19 @@ record JoinPolicy(ControllerOptions options) {
                 "Node '%s' has another --restore-from, --restore-until or --test-copy; give every node the same"
                     .formatted(id)));
       }
+      if (ReplicaCounts.resolveCount(status.getInitialReplicaCount())
+          != ReplicaCounts.resolveCount(replicaCount)) {
+        return List.of(
+            new DelayJoin(
+                "Node '%s' has another --replicas; give every node the same".formatted(id)));
+      }
       command.addMembers(status.getMember());
+    }
+    if (replicaCount > ReplicaCounts.DEFAULT && ids.size() < replicaCount) {
+      return List.of(
+          new StopNode(
+              "--replicas is %d, but the new cluster has %d nodes; list more in --peers"
+                  .formatted(replicaCount, ids.size())));
     }
     if (command.getPartitionCount() == 0) {
       command.setPartitionCount(

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
@@ -20,8 +21,10 @@ import java.util.stream.Stream;
  * Plans the changes of leader for the whole cluster, and returns those that this node starts.
  *
  * <p>A node's load is its penalty plus the weights of the partitions that it leads. Each transfer
- * for balance lowers the sum of the squared loads, or keeps it and reaches the placement's first
- * node, so transfers end while weights and penalties are constant.
+ * for balance lowers the sum of the squared loads, or keeps it and passes a surplus leader one step
+ * along a shortest path to a node that lacks one. Once neither is possible, a transfer that keeps
+ * the sum may reach the placement's first node. So transfers end while weights and penalties are
+ * constant.
  */
 final class LeaderPlanner {
   /** A sick leader has one run of its controller to hand over, which loses no proposal. */
@@ -32,7 +35,15 @@ final class LeaderPlanner {
   /** The status of a follower is up to one gossip interval older than the leader's own. */
   private static final long MAX_LAG_ENTRY_COUNT = 500;
 
-  private record Transfer(int partition, String sourceId, String targetId, int gain) {}
+  /** Covers the noise of the busy shares. */
+  private static final double MIN_RELIEF_RATIO = 1.1;
+
+  /**
+   * @param isPreferred the target is the placement's first node, whose event loops expect the
+   *     leader
+   */
+  private record Transfer(
+      int partition, String sourceId, String targetId, int gain, boolean isPreferred) {}
 
   private final String nodeId;
   private final HealthTracker health;
@@ -128,11 +139,26 @@ final class LeaderPlanner {
 
     /** Takes the best transfers that share no node, so that no node gets two leaders at once. */
     void balanceLeaders() {
-      List<Transfer> transfers = new ArrayList<>();
+      int loadSpread =
+          nodeLoads.isEmpty()
+              ? 0
+              : Collections.max(nodeLoads.values()) - Collections.min(nodeLoads.values());
+      List<Transfer> possible = new ArrayList<>();
       for (int partition = 0; partition < metadata.getPartitionsCount(); partition++) {
-        listTransfers(partition, transfers);
+        // Only a path needs transfers between equal loads, and its ends differ by two.
+        listTransfers(partition, loadSpread >= 2 ? -1 : 0, possible);
       }
-      transfers.sort(Comparator.comparingInt(Transfer::gain).reversed());
+      List<Transfer> transfers = findPathSteps(possible);
+      possible.stream().filter(transfer -> transfer.gain() > 0).forEach(transfers::add);
+      if (transfers.isEmpty()) {
+        possible.stream().filter(it -> it.gain() == 0 && it.isPreferred()).forEach(transfers::add);
+      }
+      transfers.removeIf(it -> !commits.allowsTransfer(it.sourceId(), it.targetId()));
+      transfers.sort(
+          Comparator.comparingInt(Transfer::gain)
+              .thenComparing(it -> it.isPreferred() && getPenalty(it.sourceId()) == 0)
+              .reversed()
+              .thenComparingDouble(it -> loads.getBusyShare(it.targetId())));
       for (Transfer transfer : transfers) {
         List<String> ids = List.of(transfer.sourceId(), transfer.targetId());
         if (Collections.disjoint(involvedIds, ids)) {
@@ -146,7 +172,43 @@ final class LeaderPlanner {
       }
     }
 
-    private void listTransfers(int partition, List<Transfer> transfers) {
+    /**
+     * Returns the transfers without a gain that bring a surplus leader closer to one with a gain.
+     * Without them, neighbors could differ by one leader each, and the ends of a chain by many.
+     */
+    private List<Transfer> findPathSteps(List<Transfer> transfers) {
+      List<Transfer> ordinary =
+          transfers.stream().filter(it -> loads.getWeight(it.partition()) == 1).toList();
+      List<Transfer> steps = new ArrayList<>();
+      for (int load : new TreeSet<>(nodeLoads.values())) {
+        // A breadth-first search backwards, from the nodes below load through those at it.
+        Set<String> reachedIds = new HashSet<>();
+        Set<String> frontierIds = new HashSet<>();
+        nodeLoads.keySet().stream().filter(id -> getLoad(id) < load).forEach(frontierIds::add);
+        Set<String> servedIds = new HashSet<>();
+        while (!frontierIds.isEmpty()) {
+          reachedIds.addAll(frontierIds);
+          Set<String> targetIds = Set.copyOf(frontierIds);
+          frontierIds.clear();
+          for (Transfer transfer : ordinary) {
+            String sourceId = transfer.sourceId();
+            if (!targetIds.contains(transfer.targetId()) || reachedIds.contains(sourceId)) {
+              continue;
+            }
+            if (getLoad(sourceId) == load) {
+              frontierIds.add(sourceId);
+            } else if (getLoad(sourceId) == load + 1
+                && servedIds.add(sourceId)
+                && transfer.gain() == 0) {
+              steps.add(transfer);
+            }
+          }
+        }
+      }
+      return steps;
+    }
+
+    private void listTransfers(int partition, int minGain, List<Transfer> transfers) {
       Placement placement = metadata.getPartitions(partition);
       String leaderId = observed.leaderIds().get(partition);
       if (leaderId == null || Groups.isMoving(placement)) {
@@ -154,18 +216,35 @@ final class LeaderPlanner {
       }
       int weight = loads.getWeight(partition);
       for (String id : placement.getReplicaIdsList()) {
-        int gain =
-            2 * weight * (getLoad(leaderId) - getLoad(id) - weight)
-                + (id.equals(placement.getReplicaIds(0)) ? 1 : 0);
-        if (gain > 0
-            && commits.allowsTransfer(leaderId, id)
+        int gain = weight * (getLoad(leaderId) - getLoad(id) - weight);
+        if (gain >= minGain
+            && !id.equals(leaderId)
+            && !shiftsBottleneck(leaderId, id, weight)
             && acceptsLeader(id)
             && canLead(id, partition)
             && isFit(id, partition)
             && !isCatchingUp(id, partition)) {
-          transfers.add(new Transfer(partition, leaderId, id, gain));
+          transfers.add(
+              new Transfer(partition, leaderId, id, gain, id.equals(placement.getReplicaIds(0))));
         }
       }
+    }
+
+    /**
+     * Whether only a penalty calls for the transfer, and each of the target's leaders would then be
+     * about as busy as the source's. Sums would hide that one thread limits each leader.
+     */
+    private boolean shiftsBottleneck(String sourceId, String targetId, int weight) {
+      int sourceCount = getLoad(sourceId) - getPenalty(sourceId);
+      int targetCount = getLoad(targetId) - getPenalty(targetId) + weight;
+      return getPenalty(sourceId) > 0
+          && targetCount > sourceCount
+          && MIN_RELIEF_RATIO * loads.getBusyShare(targetId) * targetCount
+              > loads.getBusyShare(sourceId) * (targetCount - weight);
+    }
+
+    private int getPenalty(String id) {
+      return observed.getNode(id).getControl().getLeaderPenalty();
     }
 
     private void addAttempt(int group, ControlAction action) {

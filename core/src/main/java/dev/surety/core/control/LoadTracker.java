@@ -23,9 +23,11 @@ final class LoadTracker {
   private static final double WEIGHT_TOLERANCE = 0.25;
 
   private final String nodeId;
-  private final LeaderPenalty penaltyRule = new LeaderPenalty();
+
   private final Map<Integer, Integer> weights = new HashMap<>();
   private final Map<Integer, Double> commandRates = new HashMap<>();
+  private final Map<String, LeaderLoad> nodeLoads = new HashMap<>();
+  private LeaderPenalty penaltyRule = new LeaderPenalty();
   private @Nullable ObservedStatus sample;
   private long sampleNs;
   private int penalty;
@@ -40,6 +42,12 @@ final class LoadTracker {
 
   int getWeight(int group) {
     return group == Groups.METADATA ? 0 : weights.getOrDefault(group, 1);
+  }
+
+  /** Returns the share of the time that an ordinary leader took on the node, or 0 without one. */
+  double getBusyShare(String id) {
+    LeaderLoad load = nodeLoads.get(id);
+    return load == null ? 0 : load.busyShare();
   }
 
   Map<Integer, Integer> getHotWeights() {
@@ -100,6 +108,12 @@ final class LoadTracker {
         node ->
             LeaderLoad.measureInterval(
                 before.getNode(node.getNodeId()), node, intervalNs, this::getWeight);
+    // A penalty that cost a small cluster's node one leader of eight could later cost it all.
+    if (before.getNode(nodeId).getReplicasCount() != after.getNode(nodeId).getReplicasCount()) {
+      penaltyRule = new LeaderPenalty();
+    }
+    nodeLoads.clear();
+    after.nodes().forEach((id, node) -> nodeLoads.put(id, measureLoad.apply(node)));
     penalty =
         penaltyRule.recordInterval(
             measureLoad.apply(after.getNode(nodeId)),

@@ -1,17 +1,21 @@
 package dev.surety.core.control;
 
 import dev.surety.core.metadata.Groups;
-import dev.surety.core.metadata.PlacementPolicy;
+import dev.surety.core.metadata.MovePlanner;
+import dev.surety.core.metadata.ReplicaCounts;
 import dev.surety.protocol.ClusterMetadata;
 import dev.surety.protocol.Member;
 import dev.surety.protocol.MemberState;
 import dev.surety.protocol.Placement;
 import dev.surety.protocol.ReplicaStatus;
+import dev.surety.protocol.Rule;
 import dev.surety.protocol.StartMove;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -34,7 +38,8 @@ record MovePolicy(ClusterMetadata metadata, ObservedStatus observed) {
           finalIds.stream()
                   .allMatch(id -> voterIds.contains(id) || observed.findReplica(id, group) != null)
               && !(removesRunningVoter(voterIds, finalIds)
-                  && !finalIds.stream().allMatch(observed::isRunning));
+                  && !finalIds.stream().allMatch(observed::isRunning))
+              && !dropsVoterBesideQuarantine(group, voterIds, finalIds);
       return isPossible
           ? Optional.of(new ControlAction.ChangeVoters(group, finalIds))
           : Optional.empty();
@@ -56,11 +61,13 @@ record MovePolicy(ClusterMetadata metadata, ObservedStatus observed) {
   /** Returns the moves that the metadata leader starts or redirects. */
   List<StartMove> planMoves() {
     List<StartMove> moves = new ArrayList<>();
-    Set<Integer> movableGroups = new HashSet<>();
+    Map<Integer, Long> storedBytes = new HashMap<>();
+    // Release 0.3.0 would never shrink a group that a move has left with both sides of a change.
+    boolean removesSurplus =
+        Rule.REPLICA_COUNT.holdsAt(metadata.getConfiguration().getFeatureVersion());
     for (int group : Groups.listGroups(metadata)) {
       List<String> voterIds = listVoters(group);
-      // More voters are those of both sides of a change, which the group's leader completes.
-      if (voterIds.isEmpty() || voterIds.size() > PlacementPolicy.REPLICA_COUNT) {
+      if (voterIds.isEmpty() || (!removesSurplus && voterIds.size() > ReplicaCounts.DEFAULT)) {
         continue;
       }
       Placement placement = Groups.getPlacement(metadata, group);
@@ -70,14 +77,38 @@ record MovePolicy(ClusterMetadata metadata, ObservedStatus observed) {
                 .distinct()
                 .filter(id -> voterIds.contains(id) && findState(id) != null)
                 .toList();
-        moves.add(PlacementPolicy.createMove(metadata, group, targetIds));
+        moves.add(MovePlanner.createMove(metadata, group, targetIds));
       } else {
-        movableGroups.add(group);
+        storedBytes.put(
+            group, Objects.requireNonNull(observed.findLeaderReplica(group)).getStoredBytes());
       }
     }
     moves.addAll(
-        PlacementPolicy.planMoves(metadata, observed::isRunning, this::hasSpace, movableGroups));
+        MovePlanner.planMoves(metadata, new MovePlanner.Capacity(listSpareBytes(), storedBytes)));
     return moves;
+  }
+
+  private Map<String, Long> listSpareBytes() {
+    Map<String, Long> spareBytes = new HashMap<>();
+    observed
+        .nodes()
+        .forEach(
+            (id, node) -> {
+              if (observed.isRunning(id)) {
+                long byteCount =
+                    node.hasDiskSpareBytes() ? node.getDiskSpareBytes() : node.getDiskFreeBytes();
+                spareBytes.put(id, node.getDiskFull() ? -1 : byteCount);
+              }
+            });
+    return spareBytes;
+  }
+
+  /** A group shrinks only to replicas that can vote, since each of them then counts for more. */
+  private boolean dropsVoterBesideQuarantine(
+      int group, List<String> voterIds, Set<String> finalIds) {
+    return finalIds.size() < voterIds.size()
+        && removesRunningVoter(voterIds, finalIds)
+        && !finalIds.stream().allMatch(id -> observed.canVote(id, group));
   }
 
   private boolean isBlocked(List<String> voterIds, List<String> finalIds) {

@@ -195,7 +195,7 @@ public final class ArchiveRules {
    * is a forced recovery, which refuses it.
    *
    * @param archived the metadata at its cut, with the newest configuration of any group
-   * @param creation has the new members and metadata voters
+   * @param creation has the new members and metadata voters, and may replace the replica count
    * @param recovery has the count, the id and the new members' disks
    * @param settings null for a test copy
    */
@@ -205,14 +205,19 @@ public final class ArchiveRules {
       Recovery recovery,
       ArchiveRestore restore,
       @Nullable ArchiveSettings settings) {
+    int replicaCount =
+        creation.getReplicaCount() == 0 ? archived.getReplicaCount() : creation.getReplicaCount();
     ClusterMetadata.Builder state =
         archived.toBuilder()
+            .setReplicaCount(replicaCount)
             .clearMembers()
             .addAllMembers(creation.getMembersList())
             .clearPartitions()
             .addAllPartitions(
                 PlacementPolicy.placePartitions(
-                    creation.getMembersList(), archived.getPartitionsCount()))
+                    creation.getMembersList(),
+                    archived.getPartitionsCount(),
+                    ReplicaCounts.resolveCount(replicaCount)))
             .setMetadataGroup(
                 Placement.newBuilder().addAllReplicaIds(creation.getMetadataVoterIdsList()))
             .clearPartitionsStarted()

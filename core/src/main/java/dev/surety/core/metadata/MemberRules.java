@@ -3,9 +3,12 @@ package dev.surety.core.metadata;
 import dev.surety.protocol.ClusterMetadata;
 import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.FinishMove;
+import dev.surety.protocol.InvalidInputException;
 import dev.surety.protocol.Member;
 import dev.surety.protocol.MemberState;
+import dev.surety.protocol.MetadataCommand;
 import dev.surety.protocol.Placement;
+import dev.surety.protocol.Rule;
 import dev.surety.protocol.SetMemberState;
 import dev.surety.protocol.StartMove;
 
@@ -47,14 +50,43 @@ final class MemberRules {
               .filter(member -> member.getState() == MemberState.MEMBER_STATE_ACTIVE)
               .filter(member -> !member.getId().equals(command.getId()))
               .count();
-      if (remainingCount < PlacementPolicy.REPLICA_COUNT
-          && countReplicas(state.build(), command.getId()) > 0) {
+      int replicaCount = ReplicaCounts.getCount(state);
+      if (remainingCount < replicaCount && countReplicas(state.build(), command.getId()) > 0) {
         throw MetadataRules.createConflict(
-            "Draining '%s' would leave %d active nodes for %d replicas; add a node first"
-                .formatted(command.getId(), remainingCount, PlacementPolicy.REPLICA_COUNT));
+            "Draining '%s' would leave %d active nodes for %d replicas; add a node first%s"
+                .formatted(
+                    command.getId(),
+                    remainingCount,
+                    replicaCount,
+                    replicaCount > ReplicaCounts.DEFAULT
+                        ? ", or run `surety cluster set-replicas 3`"
+                        : ""));
       }
     }
     state.getMembersBuilder(index).setState(command.getState());
+  }
+
+  static void setReplicaCount(ClusterMetadata.Builder state, MetadataCommand command) {
+    if (!Rule.REPLICA_COUNT.holdsAt(command.getFeatureVersion())) {
+      throw MetadataRules.createConflict(ReplicaCounts.UPGRADE_MESSAGE);
+    }
+    int replicaCount = command.getSetReplicaCount();
+    if (!ReplicaCounts.isSupported(replicaCount)) {
+      throw new InvalidInputException("replica_count must be 3 or 5, but is " + replicaCount);
+    }
+    if (replicaCount == ReplicaCounts.getCount(state)) {
+      return;
+    }
+    long activeCount =
+        state.getMembersList().stream()
+            .filter(member -> member.getState() == MemberState.MEMBER_STATE_ACTIVE)
+            .count();
+    if (replicaCount > ReplicaCounts.DEFAULT && activeCount < replicaCount) {
+      throw MetadataRules.createConflict(
+          "%d replicas need as many active nodes, but the cluster has %d; add nodes first"
+              .formatted(replicaCount, activeCount));
+    }
+    state.setReplicaCount(replicaCount);
   }
 
   static void removeMember(ClusterMetadata.Builder state, String id) {

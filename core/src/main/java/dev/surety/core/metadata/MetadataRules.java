@@ -141,6 +141,7 @@ public final class MetadataRules {
       case REMOVE_MEMBER_ID -> MemberRules.removeMember(next, command.getRemoveMemberId());
       case RAISE_FEATURE_VERSION ->
           MemberRules.raiseFeatureVersion(next, command.getRaiseFeatureVersion());
+      case SET_REPLICA_COUNT -> MemberRules.setReplicaCount(next, command);
       case START_MOVE -> MemberRules.startMove(next, command.getStartMove());
       case FINISH_MOVE -> MemberRules.finishMove(next, command.getFinishMove());
       case ENABLE_ARCHIVE -> ArchiveRules.enableArchive(next, command);
@@ -193,10 +194,16 @@ public final class MetadataRules {
     if (state.getVersion() > 0) {
       return;
     }
+    if (Rule.REPLICA_COUNT.holdsAt(featureVersion)) {
+      state.setReplicaCount(command.getReplicaCount());
+    }
     state
         .addAllMembers(command.getMembersList())
         .addAllPartitions(
-            PlacementPolicy.placePartitions(command.getMembersList(), command.getPartitionCount()))
+            PlacementPolicy.placePartitions(
+                command.getMembersList(),
+                command.getPartitionCount(),
+                ReplicaCounts.getCount(state)))
         .setMetadataGroup(
             Placement.newBuilder().addAllReplicaIds(command.getMetadataVoterIdsList()))
         .addAllDeclaredProviders(command.getProvidersList())

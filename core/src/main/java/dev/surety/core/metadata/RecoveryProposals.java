@@ -129,7 +129,8 @@ public final class RecoveryProposals {
     // A skipped count is no forced recovery that a survivor has missed.
     next.setRestoreCount(command.getRecoveryCount() - 1 - RestoreRules.countForcedRecoveries(base));
     for (int partition = 0; partition < next.getPartitionsCount(); partition++) {
-      selectVoters(next.getPartitionsBuilder(partition), partition, command);
+      selectVoters(
+          next.getPartitionsBuilder(partition), partition, ReplicaCounts.getCount(base), command);
     }
     // The other members return without data, so only the survivors' releases count.
     if (command.getSurvivorIdsList().stream()
@@ -154,7 +155,10 @@ public final class RecoveryProposals {
    * replicas survive, that includes one that was replaced but not deleted.
    */
   private static void selectVoters(
-      Placement.Builder placement, int partition, RecordRecovery.Builder command) {
+      Placement.Builder placement,
+      int partition,
+      int replicaCount,
+      RecordRecovery.Builder command) {
     String stateHolderId = findNewestState(partition, command);
     if (stateHolderId != null) {
       // Only a sole voter can turn its database into a snapshot.
@@ -178,10 +182,11 @@ public final class RecoveryProposals {
       command.getSurvivorIdsList().stream().filter(hasLog).forEach(voterIds::add);
     }
     voterIds.addAll(holderIds);
+    int maxVoterCount = Math.max(replicaCount, placement.getReplicaIdsCount());
     placement
         .clearTargetIds()
         .clearReplicaIds()
-        .addAllReplicaIds(voterIds.stream().limit(PlacementPolicy.REPLICA_COUNT).toList());
+        .addAllReplicaIds(voterIds.stream().limit(maxVoterCount).toList());
   }
 
   /** Returns the survivor whose database is ahead of every log and other database, or null. */

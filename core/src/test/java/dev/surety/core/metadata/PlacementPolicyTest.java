@@ -7,8 +7,10 @@ import dev.surety.protocol.Member;
 import dev.surety.protocol.MemberState;
 import dev.surety.protocol.Placement;
 import dev.surety.protocol.StartMove;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -102,7 +104,7 @@ class PlacementPolicyTest {
     StartMove move = planMoves().getFirst();
     List<String> before = group.state.getPartitions(move.getGroup()).getReplicaIdsList();
     group.applyCommand(command -> command.setStartMove(move));
-    StartMove reversal = PlacementPolicy.createMove(group.state, move.getGroup(), before);
+    StartMove reversal = MovePlanner.createMove(group.state, move.getGroup(), before);
     group.applyCommand(command -> command.setStartMove(reversal));
 
     finishMove(move);
@@ -133,11 +135,13 @@ class PlacementPolicyTest {
   }
 
   private List<StartMove> planMoves() {
-    return PlacementPolicy.planMoves(
-        group.state,
-        id -> !unreachableIds.contains(id),
-        id -> true,
-        Set.copyOf(Groups.listGroups(group.state)));
+    Map<String, Long> spareBytes = new HashMap<>();
+    listIds().stream()
+        .filter(id -> !unreachableIds.contains(id))
+        .forEach(id -> spareBytes.put(id, Long.MAX_VALUE));
+    Map<Integer, Long> storedBytes = new HashMap<>();
+    Groups.listGroups(group.state).forEach(index -> storedBytes.put(index, 0L));
+    return MovePlanner.planMoves(group.state, new MovePlanner.Capacity(spareBytes, storedBytes));
   }
 
   private void addMember(String id, String zone) {

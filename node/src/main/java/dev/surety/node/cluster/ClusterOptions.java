@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param member this node
  * @param peerAddresses HOST:PORT by node id, this node included; empty for a node that runs alone
  * @param partitionCount of a new cluster; null for the default
+ * @param replicaCount of a new cluster; 0 for the default
  * @param configurationFile null without a file
  * @param survivorIds the nodes of a forced recovery; empty in a normal start
  * @param replaceAfter how long a member is unreachable before its replicas are rebuilt elsewhere
@@ -28,6 +29,7 @@ public record ClusterOptions(
     Member member,
     SortedMap<String, String> peerAddresses,
     @Nullable Integer partitionCount,
+    int replicaCount,
     @Nullable ConfigurationFile configurationFile,
     List<String> survivorIds,
     Duration replaceAfter,
@@ -50,6 +52,7 @@ public record ClusterOptions(
         CreateCluster.newBuilder()
             .setClusterId(UUID.randomUUID().toString())
             .setPartitionCount(Objects.requireNonNullElse(partitionCount, 0))
+            .setReplicaCount(replicaCount)
             .addAllProviders(configurationFile == null ? List.of() : configurationFile.providers())
             .build();
     return new ControllerOptions(

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 
-/** Decides which partitions take no appends. One full disk among three replicas stops nothing. */
+/** Decides which partitions take no appends. A minority of full disks stops nothing. */
 public final class FullDiskPolicy {
   private FullDiskPolicy() {}
 

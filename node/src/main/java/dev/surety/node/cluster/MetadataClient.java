@@ -4,6 +4,7 @@ import dev.surety.core.metadata.DeclarationGate;
 import dev.surety.core.metadata.Groups;
 import dev.surety.core.metadata.MetadataRules;
 import dev.surety.core.metadata.MetadataTables;
+import dev.surety.core.metadata.ReplicaCounts;
 import dev.surety.node.Messages;
 import dev.surety.node.MetadataService;
 import dev.surety.node.PeerServices;
@@ -85,7 +86,9 @@ public final class MetadataClient implements MetadataService {
 
   @Override
   public CompletableFuture<MetadataResponse> submitCommand(MetadataCommand command) {
-    Optional<MetadataResponse> refusal = DeclarationGate.findRefusal(copy.get(), command);
+    Optional<MetadataResponse> refusal =
+        DeclarationGate.findRefusal(copy.get(), command)
+            .or(() -> ReplicaCounts.findRefusal(copy.get(), command));
     if (refusal.isPresent()) {
       return CompletableFuture.completedFuture(refusal.get());
     }

@@ -76,6 +76,7 @@ public final class NodeHealth implements StatusService {
         NodeStatus.newBuilder()
             .setNodeId(options.getNodeId())
             .setMember(options.member())
+            .setInitialReplicaCount(options.replicaCount())
             .setReachable(true)
             .setBootId(bootId)
             .setStartedAtMs(System.currentTimeMillis());
@@ -196,6 +197,7 @@ public final class NodeHealth implements StatusService {
             .setStopping(stopping)
             .setUnfinishedCallCount(countUnfinishedCalls.getAsLong())
             .setDiskFreeBytes(disk.getFreeBytes())
+            .setDiskSpareBytes(disk.getSpareBytes())
             .setDiskFull(disk.isFull())
             .setScrubbedAtMs(scrubber.getFinishedAtMs())
             .setRebuildCount(replicas.getRebuildCount())

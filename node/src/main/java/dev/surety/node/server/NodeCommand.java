@@ -3,6 +3,7 @@ package dev.surety.node.server;
 import dev.surety.connectors.ConnectorRegistry;
 import dev.surety.connectors.ProviderConfiguration;
 import dev.surety.connectors.Units;
+import dev.surety.core.metadata.ReplicaCounts;
 import dev.surety.node.auth.TokenFile;
 import dev.surety.node.cluster.ClusterOptions;
 import dev.surety.node.cluster.HostPorts;
@@ -20,6 +21,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
@@ -124,6 +126,12 @@ public final class NodeCommand implements Callable<Integer> {
       description = "A new cluster's partition count. Default: 4 for each node, at least 12.")
   private @Nullable Integer partitionCount;
 
+  @Option(
+      names = "--replicas",
+      paramLabel = "N",
+      description = "A new cluster's replicas of each partition: 3 or 5. Default: 3.")
+  private @Nullable Integer replicaCount;
+
   @Option(names = "--zone", description = "The failure domain. Replicas spread across zones.")
   private String zone = "";
 
@@ -190,6 +198,9 @@ public final class NodeCommand implements Callable<Integer> {
     checkId("--id", id);
     checkRange("--threads", eventLoopCount, 1, 256);
     checkRange("--storage-memory-mib", storageMemoryMib, 16, 1 << 20);
+    if (replicaCount != null && !ReplicaCounts.isSupported(replicaCount)) {
+      throw new OptionException("--replicas must be 3 or 5, but is " + replicaCount);
+    }
     if (partitionCount != null) {
       checkRange("--partitions", partitionCount, 1, MAX_PARTITION_COUNT);
     }
@@ -215,6 +226,7 @@ public final class NodeCommand implements Callable<Integer> {
                 .build(),
             peerAddresses,
             partitionCount,
+            Objects.requireNonNullElse(replicaCount, 0),
             configurationFile == null
                 ? null
                 : ProviderConfiguration.read(configurationFile, connectors),

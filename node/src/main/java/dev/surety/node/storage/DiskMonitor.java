@@ -40,6 +40,7 @@ public final class DiskMonitor implements AutoCloseable {
           Thread.ofPlatform().name("disk-monitor").daemon().factory());
   private volatile LongSupplier compactionBytes = () -> 0;
   private volatile long freeBytes;
+  private volatile long spareBytes;
   private volatile boolean full;
   private int shortageCount = SHORTAGE_CHECK_COUNT;
 
@@ -64,6 +65,11 @@ public final class DiskMonitor implements AutoCloseable {
 
   public long getFreeBytes() {
     return freeBytes;
+  }
+
+  /** Returns how much the node can store before its disk counts as full. */
+  public long getSpareBytes() {
+    return spareBytes;
   }
 
   /** Whether the remaining space is needed for the work that was already acknowledged. */
@@ -100,9 +106,10 @@ public final class DiskMonitor implements AutoCloseable {
     }
   }
 
-  private void updateFullFlag(long spareBytes) {
+  private void updateFullFlag(long availableBytes) {
     long minBytes = limits.getMinFreeBytes() + compactionBytes.getAsLong();
-    boolean nowFull = spareBytes < (full ? minBytes + minBytes / 8 : minBytes);
+    spareBytes = availableBytes - minBytes;
+    boolean nowFull = availableBytes < (full ? minBytes + minBytes / 8 : minBytes);
     if (nowFull != full) {
       full = nowFull;
       (nowFull ? LOG.atWarn() : LOG.atInfo())

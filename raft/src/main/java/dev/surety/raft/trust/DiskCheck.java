@@ -380,7 +380,8 @@ public final class DiskCheck {
    * catch up repeats the check, as a restart would, and keeps the lower floor.
    */
   private void repeatCheck(DiskVerdict passed) {
-    DiskVerdict verdict = decideOnRestart(listReports());
+    Map<String, DiskReport> allReports = listReports();
+    DiskVerdict verdict = decideOnRestart(allReports);
     contactIds.addAll(Quorums.listMembers(verdict.voters()));
     contactIds.forEach(this::requestReport);
     if (verdict.quarantineReason() != null) {
@@ -388,7 +389,9 @@ public final class DiskCheck {
     }
     if (earlierReporterIds.containsAll(reports.keySet())
         && verdict.restoredDiskIds().isEmpty()
-        && LogPositions.isOlder(verdict.logFloor(), passed.logFloor())) {
+        && LogPositions.isOlder(verdict.logFloor(), passed.logFloor())
+        && !(StoredFloors.mayDropFloors(verdict.voters(), allReports)
+            && awaitStartRecord(verdict, allReports))) {
       core.replaceLogFloor(verdict.logFloor());
       passedVerdict = verdict;
     }
@@ -499,6 +502,7 @@ public final class DiskCheck {
         "catching up from entry %d of term %d to entry %d of term %d"
             .formatted(last.getIndex(), last.getTerm(), floor.getIndex(), floor.getTerm());
     if (hasReachedFloor) {
+      unrecordedStarts = Map.of();
       ports.runAfterWrites(() -> quarantineReason = null);
     }
   }
@@ -530,6 +534,7 @@ public final class DiskCheck {
   private DiskReport createOwnReport() {
     DiskReport.Builder report = createReport();
     return report
+        .addAllSealHolderIds(DiskProofs.listSealHolders(tokens.getStateOrDefault()))
         .setClaimedToken(
             DiskProofs.findClaimedToken(
                 tokens.getStateOrDefault(),

@@ -14,8 +14,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /**
  * How a restarted replica proves to a majority that its disk is current, as pure functions.
@@ -26,13 +26,14 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>The witness has matched at every start since that run.
- *   <li>The token is a seal, which is stored after the run's last vote and acknowledgement. Only
- *       one peer holds it, so it can be used once.
+ *   <li>The token is a seal, which is stored after the run's last vote and acknowledgement. The
+ *       disk names the peers that hold it. All of them must confirm it, so it can be used once,
+ *       even if the group has since shrunk.
  * </ul>
  *
  * <p>A seal replaces the witnessed token. Otherwise two disks could each prove themselves, with
- * different peers. A replica that misses the reply to its seal keeps the witnessed token, so the
- * peer confirms either of the two, to the next run only.
+ * different peers. A replica that misses a reply to its seal keeps the witnessed token, so a peer
+ * confirms either of the two, to the next run only.
  */
 public final class DiskProofs {
   private static final int MAX_CHECKED_DISK_ID_COUNT = 16;
@@ -99,34 +100,58 @@ public final class DiskProofs {
           .addAllCheckedDiskIds(diskIds.subList(firstIndex, diskIds.size()))
           .addCheckedDiskIds(marker.getDiskId());
     }
-    return state.setToken(token).setTokenWitnessId(marker.getWitnessId()).setTokenFloor(logFloor);
+    return state
+        .setToken(token)
+        .setTokenWitnessId(marker.getWitnessId())
+        .setTokenFloor(logFloor)
+        .clearSealHolderIds();
   }
 
-  /** Requires that a peer holds {@code seal}, and that the replica has stopped for good. */
-  static ReplicaState.Builder recordSeal(ReplicaState.Builder state, long seal) {
-    return state.setToken(seal).clearTokenWitnessId();
+  /** Requires that all of {@code holderIds} hold {@code seal}, and that the replica has stopped. */
+  static ReplicaState.Builder recordSeal(
+      ReplicaState.Builder state, long seal, Set<String> holderIds) {
+    return state
+        .setToken(seal)
+        .clearTokenWitnessId()
+        .clearSealHolderIds()
+        .addAllSealHolderIds(holderIds);
   }
 
   /**
-   * Returns the peer that gets a stopping replica's seal, or null. While every voter is reachable,
-   * a witness is the better proof, because any of them can confirm it.
+   * Returns the peers that must all confirm the disk's token, which are none unless it is a seal.
    */
-  static @Nullable String chooseSealHolder(
+  static List<String> listSealHolders(ReplicaState state) {
+    return state.getTokenWitnessId() == 0 ? state.getSealHolderIdsList() : List.of();
+  }
+
+  /**
+   * Returns the peers that get a stopping replica's seal, or none. They form a quorum with it, and
+   * each is needed for that. While every voter is reachable, a witness is the better proof, because
+   * any quorum can confirm it.
+   */
+  static Set<String> chooseSealHolders(
       String nodeId, Voters voters, boolean hasWitness, Predicate<String> isReachable) {
     Set<String> peerIds = Quorums.listMembers(voters);
     if (!peerIds.remove(nodeId) || (hasWitness && peerIds.stream().allMatch(isReachable))) {
-      return null;
+      return Set.of();
     }
-    return peerIds.stream()
-        .filter(
-            id -> isReachable.test(id) && Quorums.hasQuorum(voters, Set.of(nodeId, id)::contains))
-        .findFirst()
-        .orElse(null);
+    var holderIds = new TreeSet<>(peerIds.stream().filter(isReachable).toList());
+    Predicate<String> isIncluded = id -> id.equals(nodeId) || holderIds.contains(id);
+    if (!Quorums.hasQuorum(voters, isIncluded)) {
+      return Set.of();
+    }
+    for (String id : List.copyOf(holderIds.descendingSet())) {
+      if (Quorums.hasQuorum(voters, isIncluded.and(other -> !other.equals(id)))) {
+        holderIds.remove(id);
+      }
+    }
+    return holderIds;
   }
 
   /** Only a peer that has passed its own check confirms, since its disk may be old as well. */
   static boolean isProvedCurrent(String nodeId, Voters voters, Map<String, DiskReport> reports) {
-    long token = reports.getOrDefault(nodeId, DiskReport.getDefaultInstance()).getClaimedToken();
+    DiskReport own = reports.getOrDefault(nodeId, DiskReport.getDefaultInstance());
+    long token = own.getClaimedToken();
     Set<String> confirmingIds = new HashSet<>(Set.of(nodeId));
     reports.forEach(
         (id, report) -> {
@@ -138,6 +163,7 @@ public final class DiskProofs {
         });
     return token != 0
         && confirmingIds.size() > 1
+        && confirmingIds.containsAll(own.getSealHolderIdsList())
         && Quorums.hasQuorum(voters, confirmingIds::contains);
   }
 }

@@ -63,13 +63,15 @@ record DiskVerdict(
             .orElse(Voters.getDefaultInstance());
     boolean isProved = DiskProofs.isProvedCurrent(nodeId, voters, reports);
     Map<String, Long> restoredDiskIds = isProved ? Map.of() : findRestoredDisks(voters, reports);
+    // After a restore, no disk may have the entry that a stored floor names.
+    boolean keepsFloors =
+        restoredDiskIds.isEmpty() && (isProved || !StoredFloors.mayDropFloors(voters, reports));
     long term = 0;
     LogPosition log = LogPosition.getDefaultInstance();
     for (DiskReport report : reports.values()) {
       term = Math.max(term, report.getTerm());
       log = LogPositions.selectNewer(log, report.getLastLog());
-      // After a restore, no disk may have the entry that a stored floor names.
-      log = restoredDiskIds.isEmpty() ? LogPositions.selectNewer(log, report.getLogFloor()) : log;
+      log = keepsFloors ? LogPositions.selectNewer(log, report.getLogFloor()) : log;
     }
     String reason = findSupersededDisk(reports);
     if (reason == null && !isProved) {

@@ -8,7 +8,9 @@ import dev.surety.raft.proto.HeldToken;
 import dev.surety.raft.proto.KnownRuns;
 import dev.surety.raft.proto.ReplicaState;
 import dev.surety.raft.proto.Voters;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
@@ -119,27 +121,35 @@ final class TokenExchange {
   /** Requires that the replica has passed its check, and will never vote or acknowledge again. */
   void leaveSeal(Voters voters, Runnable onDone) {
     boolean hasWitness = ports.getDisk().hasWitness();
-    String holderId =
-        DiskProofs.chooseSealHolder(
+    Set<String> responsiveIds =
+        DiskProofs.chooseSealHolders(
             nodeId, voters, hasWitness, id -> ports.isReachable(id) && !ports.hasHungDisk(id));
-    if (holderId == null) {
-      // A disk that is only slow may still store the seal.
-      holderId = DiskProofs.chooseSealHolder(nodeId, voters, hasWitness, ports::isReachable);
-    }
-    if (holderId == null) {
+    // A disk that is only slow may still store the seal.
+    Set<String> sealHolderIds =
+        responsiveIds.isEmpty()
+            ? DiskProofs.chooseSealHolders(nodeId, voters, hasWitness, ports::isReachable)
+            : responsiveIds;
+    if (sealHolderIds.isEmpty()) {
       onDone.run();
       return;
     }
     long seal = ports.drawId();
-    ports.requestReport(
-        holderId,
-        createRequest(seal).setHasPassed(true).setIsSeal(true),
-        report -> {
-          if (report != null && report.getHeldToken().getToken() == seal) {
-            updateExistingState(state -> DiskProofs.recordSeal(state, seal));
-          }
-          ports.runAfterWrites(onDone);
-        });
+    Map<String, Boolean> isStoredById = new HashMap<>();
+    for (String holderId : sealHolderIds) {
+      ports.requestReport(
+          holderId,
+          createRequest(seal).setHasPassed(true).setIsSeal(true),
+          report -> {
+            isStoredById.put(holderId, report != null && report.getHeldToken().getToken() == seal);
+            if (isStoredById.size() < sealHolderIds.size()) {
+              return;
+            }
+            if (!isStoredById.containsValue(false)) {
+              updateExistingState(state -> DiskProofs.recordSeal(state, seal, sealHolderIds));
+            }
+            ports.runAfterWrites(onDone);
+          });
+    }
   }
 
   /** A replica without a state holds no token to replace, and has to keep counting as empty. */

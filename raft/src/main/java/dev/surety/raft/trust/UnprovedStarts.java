@@ -6,8 +6,10 @@ import dev.surety.raft.proto.DiskMarker;
 import dev.surety.raft.proto.DiskReport;
 import dev.surety.raft.proto.LogPosition;
 import dev.surety.raft.proto.ReplicaState;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -31,22 +33,29 @@ final class UnprovedStarts {
   /** Returns the start id of each unproved voter if those are a majority, and otherwise nothing. */
   static Map<String, Long> findStartIds(DiskVerdict verdict, Map<String, DiskReport> reports) {
     Map<String, Long> startIds = new TreeMap<>();
+    boolean dropsFloors = StoredFloors.mayDropFloors(verdict.voters(), reports);
     if (verdict.isProved()
         || !verdict.restoredDiskIds().isEmpty()
-        || verdict.logFloor().getIndex() == 0) {
+        || (verdict.logFloor().getIndex() == 0 && !dropsFloors)) {
       return startIds;
     }
     for (List<String> voterIds : DiskVerdict.listVoterSets(verdict.voters())) {
       Map<String, Long> unproved = new TreeMap<>();
+      Set<String> incompleteIds = new HashSet<>();
       boolean mayIncludeImage = false;
       for (String id : voterIds) {
         DiskReport report = reports.getOrDefault(id, DiskReport.getDefaultInstance());
+        // A voter that is known to have lost data counts once its floor no longer stands in for it.
+        if (report.getUnprovedStartId() != 0
+            || (dropsFloors && StoredFloors.isBelowFloor(report))) {
+          incompleteIds.add(id);
+        }
         if (report.getUnprovedStartId() != 0) {
           unproved.put(id, report.getUnprovedStartId());
           mayIncludeImage |= report.getCondition() == DiskCondition.INTACT;
         }
       }
-      if (mayIncludeImage && DiskVerdict.hasMajority(voterIds, unproved.keySet())) {
+      if (mayIncludeImage && DiskVerdict.hasMajority(voterIds, incompleteIds)) {
         startIds.putAll(unproved);
       }
     }

@@ -26,8 +26,8 @@ final class ConsensusChecker {
   /** {@code runId} is of the process that discarded it. */
   record DiscardedLog(LogDisk disk, long runId) {}
 
-  /** The one node whose disk may lack what it has acknowledged, until it has caught up. */
-  @Nullable String faultyDiskId;
+  /** The nodes whose disks may lack what they have acknowledged, until each has caught up. */
+  final Set<String> faultyDiskIds = new HashSet<>();
 
   /** The last step of a run deliberately loses committed entries. */
   boolean hasInstalledImages;
@@ -62,6 +62,13 @@ final class ConsensusChecker {
     return committed.get(Math.toIntExact(index - 1)).entry();
   }
 
+  /** Whether the promises cover {@code voterIds} if the disk of {@code nodeId} is faulty too. */
+  boolean toleratesFaultyDisks(List<String> voterIds, @Nullable String nodeId) {
+    long faultyCount =
+        voterIds.stream().filter(id -> id.equals(nodeId) || faultyDiskIds.contains(id)).count();
+    return faultyCount <= Math.max(1, (voterIds.size() - 1) / 2);
+  }
+
   int getTermCount() {
     return leaders.size();
   }
@@ -93,7 +100,7 @@ final class ConsensusChecker {
       discardedReplicas.computeIfPresent(core.getNodeId(), (_, old) -> old == process ? old : null);
       discardedLogs.keySet().retainAll(discardedReplicas.keySet());
       readyIds.add(core.getNodeId());
-      faultyDiskId = core.getNodeId().equals(faultyDiskId) ? null : faultyDiskId;
+      faultyDiskIds.remove(core.getNodeId());
     }
     checkDurability(commitVoters.getNodeIdsList());
     checkDurability(commitVoters.getOldNodeIdsList());
@@ -140,7 +147,7 @@ final class ConsensusChecker {
     for (String voterId : voterIds) {
       LogEntry entry = committed.getLast().entry();
       DiscardedLog discarded = discardedLogs.get(voterId);
-      if (voterId.equals(faultyDiskId)
+      if (faultyDiskIds.contains(voterId)
           || (discarded != null && discarded.disk().containsEntry(entry))
           || getMachine.apply(voterId).disk.containsEntry(entry)) {
         holderCount++;

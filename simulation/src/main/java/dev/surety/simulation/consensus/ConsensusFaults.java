@@ -25,6 +25,7 @@ final class ConsensusFaults {
   private final List<String> initialIds;
   private final long maxDurationMs;
   private int diskFaultCount;
+  private int doubleDiskFaultCount;
   private int discardedLogCount;
   private int replacementCount;
 
@@ -58,10 +59,18 @@ final class ConsensusFaults {
     if (timeline.drawChance(0.3)) {
       kinds.add(this::replaceRunningMachine);
     }
+    if (owner.prefersFiveVoters) {
+      kinds.add(this::damageDisk);
+      kinds.add(this::rebootCleanly);
+    }
   }
 
   int getDiskFaultCount() {
     return diskFaultCount;
+  }
+
+  int getDoubleDiskFaultCount() {
+    return doubleDiskFaultCount;
   }
 
   int getDiscardedLogCount() {
@@ -106,6 +115,20 @@ final class ConsensusFaults {
   private void restartLater(Machine machine, Consumer<Machine> stop) {
     stop.accept(machine);
     timeline.schedule(timeline.drawNs(maxDurationMs), () -> owner.startReplica(machine));
+  }
+
+  /** Keeps an image of the stopped disk, so that two disks can come to have one seal. */
+  private void rebootCleanly(Machine machine) {
+    group.ifRunning(machine.nodeId, ReplicaProcess::stopCleanly);
+    timeline.schedule(
+        timeline.drawNs(maxDurationMs),
+        () -> {
+          if (machine.process == null && group.getMachine(machine.nodeId) == machine) {
+            group.cutPower(machine);
+            oldCopies.put(machine.nodeId, machine.disk.copy());
+            owner.startReplica(machine);
+          }
+        });
   }
 
   private void reopenReplica(Machine machine) {
@@ -209,10 +232,20 @@ final class ConsensusFaults {
 
   /** The promises cover one faulty disk at a time, once a group with several replicas is ready. */
   private boolean mayLoseDisk() {
-    return group.checker.faultyDiskId == null
+    return group.checker.faultyDiskIds.isEmpty()
         && group.checker.discardedReplicas.isEmpty()
         && group.checker.readyIds.containsAll(initialIds)
         && owner.getReplicaIds().size() > 1;
+  }
+
+  /** Five voters tolerate two faulty disks at a time. */
+  private boolean mayLoseSecondDisk(Machine machine) {
+    return owner.prefersFiveVoters
+        && group.checker.faultyDiskIds.size() == 1
+        && !group.checker.faultyDiskIds.contains(machine.nodeId)
+        && group.checker.discardedReplicas.isEmpty()
+        && owner.getReplicaIds().size() == GroupOwner.MAX_VOTER_COUNT
+        && group.checker.toleratesFaultyDisks(owner.getTargetIds(), machine.nodeId);
   }
 
   /**
@@ -222,7 +255,8 @@ final class ConsensusFaults {
   private void startDiskFault(Machine machine) {
     diskFaultCount++;
     group.starts.recordDiskRisk();
-    group.checker.faultyDiskId = machine.nodeId;
+    group.checker.faultyDiskIds.add(machine.nodeId);
+    doubleDiskFaultCount += group.checker.faultyDiskIds.size() > 1 ? 1 : 0;
     List<Machine> peers =
         owner.getReplicaIds().stream()
             .filter(id -> !id.equals(machine.nodeId))
@@ -236,7 +270,7 @@ final class ConsensusFaults {
   /** An operator replaces a machine that only hangs, and whose process later resumes. */
   private void replaceRunningMachine(Machine machine) {
     ReplicaProcess process = machine.process;
-    if (!mayLoseDisk() || process == null) {
+    if (!(mayLoseDisk() || mayLoseSecondDisk(machine)) || process == null) {
       return;
     }
     startDiskFault(machine);
@@ -262,7 +296,7 @@ final class ConsensusFaults {
   }
 
   private void damageDisk(Machine machine) {
-    if (!mayLoseDisk()) {
+    if (!mayLoseDisk() && !mayLoseSecondDisk(machine)) {
       return;
     }
     startDiskFault(machine);

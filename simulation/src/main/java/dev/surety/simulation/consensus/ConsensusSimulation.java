@@ -14,10 +14,13 @@ import java.util.function.BooleanSupplier;
  * Then the faults stop, and the group has to commit on every voter and keep its leader.
  */
 public final class ConsensusSimulation {
-  /** From this seed on, every wall clock has stopped. */
+  /** From this seed on, groups mostly have five voters, and two disks can be faulty at once. */
+  public static final long FIRST_FIVE_VOTER_SEED = 200_000_000;
+
+  /** From this seed on, every wall clock has stopped. With five voters, that holds in odd seeds. */
   public static final long FIRST_STOPPED_CLOCK_SEED = 100_000_000;
 
-  private static final List<String> NODE_IDS = List.of("a", "b", "c", "d", "e");
+  private static final List<String> NODE_IDS = List.of("a", "b", "c", "d", "e", "f", "g");
   private static final long FAULT_DURATION_MS = 20_000;
   private static final long RECOVERY_TIMEOUT_MS = 60_000;
 
@@ -39,14 +42,19 @@ public final class ConsensusSimulation {
 
   private ConsensusSimulation(long seed) {
     timeline = new Timeline(seed);
+    boolean prefersFiveVoters = seed >= FIRST_FIVE_VOTER_SEED;
     group =
         new SimulatedGroup(
             timeline,
-            NODE_IDS,
+            prefersFiveVoters ? NODE_IDS : NODE_IDS.subList(0, 5),
             timeline.drawItem(List.of(0, 0, 0, 20, 150)),
-            /* hasStoppedClocks= */ seed >= FIRST_STOPPED_CLOCK_SEED);
+            /* hasStoppedClocks= */ prefersFiveVoters
+                ? seed % 2 == 1
+                : seed >= FIRST_STOPPED_CLOCK_SEED);
     checker = group.checker;
-    owner = new GroupOwner(group, NODE_IDS.subList(0, timeline.drawItem(List.of(1, 3, 3, 3, 5))));
+    int voterCount =
+        timeline.drawItem(prefersFiveVoters ? List.of(3, 5, 5, 5, 5) : List.of(1, 3, 3, 3, 5));
+    owner = new GroupOwner(group, NODE_IDS.subList(0, voterCount), prefersFiveVoters);
     faults = new ConsensusFaults(group, owner);
   }
 
@@ -80,26 +88,31 @@ public final class ConsensusSimulation {
     hasFaults = false;
     faults.stopFaults();
     checkRecovery();
-    return new TreeMap<>(
-        Map.of(
-            "steps",
-            timeline.getStepCount(),
-            "entries",
-            checker.getCommitIndex(),
-            "terms",
-            (long) checker.getTermCount(),
-            "unproved starts",
-            group.starts.hasRecordedStart() ? 1L : 0,
-            "reads",
-            readCount,
-            "voter changes",
-            (long) owner.getFinishedMoveCount(),
-            "discarded logs",
-            (long) faults.getDiscardedLogCount(),
-            "replaced machines",
-            (long) faults.getReplacementCount(),
-            "disk faults",
-            (long) faults.getDiskFaultCount()));
+    Map<String, Long> counts =
+        new TreeMap<>(
+            Map.of(
+                "steps",
+                timeline.getStepCount(),
+                "entries",
+                checker.getCommitIndex(),
+                "terms",
+                (long) checker.getTermCount(),
+                "unproved starts",
+                group.starts.hasRecordedStart() ? 1L : 0,
+                "reads",
+                readCount,
+                "voter changes",
+                (long) owner.getFinishedMoveCount(),
+                "discarded logs",
+                (long) faults.getDiscardedLogCount(),
+                "replaced machines",
+                (long) faults.getReplacementCount(),
+                "disk faults",
+                (long) faults.getDiskFaultCount()));
+    if (owner.prefersFiveVoters) {
+      counts.put("double disk faults", (long) faults.getDoubleDiskFaultCount());
+    }
+    return counts;
   }
 
   private void checkRecovery() {

@@ -11,7 +11,9 @@ import java.util.concurrent.CompletableFuture;
 /** Starts, moves and deletes a group's replicas as nodes do, from a placement that all know. */
 final class GroupOwner {
   private static final int MIN_VOTER_COUNT = 2;
-  private static final int MAX_VOTER_COUNT = 5;
+  static final int MAX_VOTER_COUNT = 5;
+
+  final boolean prefersFiveVoters;
 
   private final SimulatedGroup group;
   private List<String> replicaIds;
@@ -20,7 +22,8 @@ final class GroupOwner {
   private int moveCount;
   private int finishedMoveCount;
 
-  GroupOwner(SimulatedGroup group, List<String> initialIds) {
+  GroupOwner(SimulatedGroup group, List<String> initialIds, boolean prefersFiveVoters) {
+    this.prefersFiveVoters = prefersFiveVoters;
     this.group = group;
     replicaIds = initialIds;
     group.repeatOnReplicas(200, this::advanceMove);
@@ -28,6 +31,10 @@ final class GroupOwner {
 
   List<String> getReplicaIds() {
     return replicaIds;
+  }
+
+  List<String> getTargetIds() {
+    return targetIds;
   }
 
   boolean isMoving() {
@@ -83,7 +90,7 @@ final class GroupOwner {
     List<String> ids = new ArrayList<>();
     int voterCount =
         group.timeline.drawChance(0.7)
-            ? 3
+            ? (prefersFiveVoters ? MAX_VOTER_COUNT : 3)
             : group.timeline.random.nextInt(MIN_VOTER_COUNT, MAX_VOTER_COUNT + 1);
     while (ids.size() < voterCount) {
       String nodeId = group.timeline.drawItem(group.listMachines()).nodeId;
@@ -91,7 +98,9 @@ final class GroupOwner {
         ids.add(nodeId);
       }
     }
-    startMove(ids);
+    if (group.checker.toleratesFaultyDisks(ids, null)) {
+      startMove(ids);
+    }
   }
 
   void startMove(List<String> ids) {

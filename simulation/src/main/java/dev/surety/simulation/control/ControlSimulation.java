@@ -1,6 +1,7 @@
 package dev.surety.simulation.control;
 
 import dev.surety.core.metadata.Groups;
+import dev.surety.core.metadata.ReplicaCounts;
 import dev.surety.protocol.Member;
 import dev.surety.protocol.MemberState;
 import dev.surety.protocol.MetadataCommand;
@@ -11,11 +12,14 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
  * Random faults, deaths, growth and drains, and then the liveness check: once faults stop, every
- * group has three live voters, and the leaders settle in a balanced state.
+ * group has its number of live voters, spread over the zones, and the leaders settle in a balanced
+ * state.
  */
 final class ControlSimulation {
   private static final List<NodeFault> FAULTS = List.of(NodeFault.values());
@@ -36,52 +40,135 @@ final class ControlSimulation {
   /** What a run reached. */
   record Result(int transferCount, int replacementDeathCount, int removedNodeCount, long endMs) {}
 
-  private ControlSimulation(long seed) {
+  private ControlSimulation(long seed, Function<SplittableRandom, ModelCluster> createCluster) {
     random = new SplittableRandom(seed);
-    cluster =
-        new ModelCluster(
-            random.nextLong(), random.nextInt(3, 7), random.nextInt(2) * 3, random.nextInt(3, 17));
+    cluster = createCluster.apply(random);
   }
 
   /** Throws an AssertionError if the cluster does not recover. */
   static Result runSeed(long seed) {
-    var simulation = new ControlSimulation(seed);
-    simulation.injectFaults();
-    simulation
-        .findLivenessViolation()
+    var simulation =
+        new ControlSimulation(
+            seed,
+            random ->
+                new ModelCluster(
+                    random.nextLong(),
+                    random.nextInt(3, 7),
+                    random.nextInt(2) * 3,
+                    random.nextInt(3, 17)));
+    simulation.injectFaults(/* changesTopology= */ false);
+    return simulation.checkLiveness(seed);
+  }
+
+  /**
+   * Like {@link #runSeed} in three zones, which also fail whole while the replica count changes.
+   */
+  static Result runZoneSeed(long seed) {
+    var simulation =
+        new ControlSimulation(
+            seed,
+            random ->
+                new ModelCluster(
+                    random.nextLong(),
+                    random.nextInt(5, 8),
+                    3,
+                    random.nextInt(3, 13),
+                    random.nextBoolean() ? 3 : 5));
+    simulation.injectFaults(/* changesTopology= */ true);
+    return simulation.checkLiveness(seed);
+  }
+
+  /**
+   * Grows a cluster from 3 nodes to {@code nodeCount}, in random steps and under random faults.
+   * Throws an AssertionError if it does not settle.
+   */
+  static ModelCluster runGrowth(long seed, int partitionCount, int nodeCount) {
+    var simulation =
+        new ControlSimulation(
+            seed,
+            random -> new ModelCluster(random.nextLong(), 3, (int) (seed % 2) * 3, partitionCount));
+    simulation.growCluster(nodeCount);
+    simulation.checkLiveness(seed);
+    return simulation.cluster;
+  }
+
+  private void growCluster(int nodeCount) {
+    while (cluster.nodes.size() < nodeCount) {
+      int addedCount = random.nextInt(nodeCount - cluster.nodes.size()) + 1;
+      IntStream.range(0, addedCount).forEach(_ -> cluster.addNode());
+      cluster.runFor(random.nextDouble(10));
+      ModelNode node = listSurvivors().get(random.nextInt(cluster.nodes.size()));
+      node.setFault(FAULTS.get(random.nextInt(FAULTS.size())));
+      cluster.runFor(random.nextDouble(30));
+      node.setFault(NodeFault.NONE);
+    }
+  }
+
+  private Result checkLiveness(long seed) {
+    findLivenessViolation()
         .ifPresent(
             violation -> {
               throw new AssertionError("seed " + seed + ": " + violation);
             });
-    ModelCluster cluster = simulation.cluster;
     return new Result(
         cluster.transferCount,
-        simulation.replacementDeathCount,
+        replacementDeathCount,
         cluster.metadata.getRemovedMemberIdsCount(),
         cluster.nowMs);
   }
 
-  private void injectFaults() {
+  private void injectFaults(boolean changesTopology) {
     cluster.onVoterAdded =
         node -> replacementDeathCount += random.nextInt(8) == 0 && destroyNode(node) ? 1 : 0;
     for (int index = 0; index < EVENT_COUNT; index++) {
       cluster.runFor(random.nextDouble(30) * random.nextDouble());
       List<ModelNode> survivors = listSurvivors();
       ModelNode node = survivors.get(random.nextInt(survivors.size()));
-      switch (random.nextInt(10)) {
+      switch (random.nextInt(changesTopology ? 14 : 10)) {
         case 0 -> cluster.addNode();
         case 1 -> destroyNode(node);
         case 2 -> drainNode(node);
         case 3 -> removeEmptyNodes();
         case 4, 5 -> survivors.forEach(each -> each.setFault(NodeFault.NONE));
+        case 10, 11 -> cluster.setReplicaCount(random.nextBoolean() ? 3 : 5);
+        case 12, 13 -> silenceZone("z" + random.nextInt(3));
         default -> node.setFault(FAULTS.get(random.nextInt(FAULTS.size())));
       }
     }
     cluster.onVoterAdded = _ -> {};
     listSurvivors().forEach(node -> node.setFault(NodeFault.NONE));
-    while (listSurvivors().stream().filter(node -> !isDraining(node.id)).count() < 3) {
+    while (listSurvivors().stream().filter(node -> !isDraining(node.id)).count()
+        < getReplicaCount()) {
       cluster.addNode();
     }
+  }
+
+  private void silenceZone(String zone) {
+    NodeFault fault = random.nextBoolean() ? NodeFault.KILLED : NodeFault.ISOLATED;
+    cluster.listZoneNodes(zone).stream()
+        .filter(node -> !destroyedIds.contains(node.id))
+        .forEach(node -> node.setFault(fault));
+  }
+
+  private int getReplicaCount() {
+    return ReplicaCounts.getCount(cluster.metadata);
+  }
+
+  /** Whether an active node in an emptier zone could replace one of {@code voterIds}. */
+  private boolean canSpreadFurther(Set<String> voterIds) {
+    int maxCount = 0;
+    int minOpenCount = Integer.MAX_VALUE;
+    for (String zone : List.of("z0", "z1", "z2")) {
+      List<String> ids =
+          cluster.listZoneNodes(zone).stream()
+              .map(node -> node.id)
+              .filter(id -> !destroyedIds.contains(id) && !isDraining(id))
+              .toList();
+      int count = (int) ids.stream().filter(voterIds::contains).count();
+      maxCount = Math.max(maxCount, count);
+      minOpenCount = count < ids.size() ? Math.min(minOpenCount, count) : minOpenCount;
+    }
+    return maxCount - 1 > minOpenCount;
   }
 
   /** Destroys no node that a group needs for its quorum. */
@@ -154,10 +241,13 @@ final class ControlSimulation {
       if (leaderId == null) {
         defect = "has no leader";
       } else if (group.voterIds.stream()
-              .filter(id -> !destroyedIds.contains(id) && !isDraining(id))
-              .count()
-          != 3) {
-        defect = "lacks three live voters";
+                  .filter(id -> !destroyedIds.contains(id) && !isDraining(id))
+                  .count()
+              != getReplicaCount()
+          || group.voterIds.size() != getReplicaCount()) {
+        defect = "lacks exactly " + getReplicaCount() + " live voters";
+      } else if (canSpreadFurther(group.voterIds)) {
+        defect = "is not spread over the zones";
       } else if (Groups.isMoving(placement)
           || !group.voterIds.equals(Set.copyOf(placement.getReplicaIdsList()))) {
         defect = "differs from its placement";

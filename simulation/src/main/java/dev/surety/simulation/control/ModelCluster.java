@@ -4,8 +4,10 @@ import dev.surety.core.control.ClusterController;
 import dev.surety.core.control.ControlAction;
 import dev.surety.core.metadata.Groups;
 import dev.surety.core.metadata.MetadataRules;
+import dev.surety.core.metadata.ReplicaCounts;
 import dev.surety.protocol.ClusterMetadata;
 import dev.surety.protocol.CreateCluster;
+import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.FinishMove;
 import dev.surety.protocol.Member;
 import dev.surety.protocol.MetadataCommand;
@@ -48,6 +50,10 @@ final class ModelCluster {
 
   /** The nodes are n0, n1 and so on, and take turns through {@code zoneCount} zones, if any. */
   ModelCluster(long seed, int nodeCount, int zoneCount, int partitionCount) {
+    this(seed, nodeCount, zoneCount, partitionCount, ReplicaCounts.DEFAULT);
+  }
+
+  ModelCluster(long seed, int nodeCount, int zoneCount, int partitionCount, int replicaCount) {
     this.zoneCount = zoneCount;
     random = new SplittableRandom(seed);
     List<Member> members = IntStream.range(0, nodeCount).mapToObj(this::createMember).toList();
@@ -56,9 +62,10 @@ final class ModelCluster {
             .setCreateCluster(
                 CreateCluster.newBuilder()
                     .setPartitionCount(partitionCount)
+                    .setReplicaCount(replicaCount)
                     .addAllMembers(members)
                     .addAllMetadataVoterIds(
-                        members.stream().map(Member::getId).limit(3).toList())));
+                        members.stream().map(Member::getId).limit(replicaCount).toList())));
     members.forEach(member -> nodes.put(member.getId(), new ModelNode(member.getId(), metadata)));
     for (int group : Groups.listGroups(metadata)) {
       groups.add(new ModelGroup(group, Groups.getPlacement(metadata, group).getReplicaIdsList()));
@@ -77,6 +84,18 @@ final class ModelCluster {
     return groups.stream().skip(1).filter(group -> id.equals(group.leaderId)).count();
   }
 
+  List<ModelNode> listZoneNodes(String zone) {
+    return metadata.getMembersList().stream()
+        .filter(member -> member.getZone().equals(zone))
+        .map(member -> getNode(member.getId()))
+        .toList();
+  }
+
+  /** Returns false if the command is refused. */
+  boolean setReplicaCount(int replicaCount) {
+    return applyCommand(MetadataCommand.newBuilder().setSetReplicaCount(replicaCount));
+  }
+
   void addNode() {
     Member member = createMember(nodes.size());
     applyCommand(MetadataCommand.newBuilder().setAnnounceMember(member));
@@ -85,6 +104,7 @@ final class ModelCluster {
 
   /** Returns false if the command is refused. */
   boolean applyCommand(MetadataCommand.Builder command) {
+    command.setFeatureVersion(MetadataRules.selectFeatureVersion(metadata, command.build()));
     MetadataResponse response = MetadataRules.applyCommand(metadata, command.build());
     metadata = response.hasMetadata() ? response.getMetadata() : metadata;
     return response.hasMetadata();
@@ -212,6 +232,7 @@ final class ModelCluster {
   private Member createMember(int index) {
     return Member.newBuilder()
         .setId("n" + index)
+        .setFeatureVersion(FeatureVersions.LATEST)
         .setZone(zoneCount == 0 ? "" : "z" + index % zoneCount)
         .build();
   }

@@ -39,6 +39,12 @@ final class ModelNode {
   NodeFault fault = NodeFault.NONE;
   double speed = 1;
 
+  /** The share of the machine's capacity that one leader's thread can use. */
+  double threadShare = 1;
+
+  /** In replicas, each of which stores one byte. */
+  int diskCapacity = Integer.MAX_VALUE;
+
   /** If set, the node announces this leader penalty instead of the one that it measures. */
   @Nullable Integer fixedPenalty;
 
@@ -88,7 +94,10 @@ final class ModelNode {
       } else if (!replicas.containsKey(group.index)) {
         replicas.put(
             group.index,
-            ReplicaStatus.newBuilder().setPartition(group.index).setConfigurationVersion(1));
+            ReplicaStatus.newBuilder()
+                .setPartition(group.index)
+                .setConfigurationVersion(1)
+                .setStoredBytes(1));
         checkEndsMs.put(group.index, nowMs + random.nextInt(1500));
       }
     }
@@ -100,9 +109,9 @@ final class ModelNode {
         groups.stream()
             .filter(group -> id.equals(group.leaderId) && group.index != Groups.METADATA)
             .toList();
+    var rates = led.stream().mapToDouble(group -> group.commandsPerSecond).summaryStatistics();
     double utilization =
-        led.stream().mapToDouble(group -> group.commandsPerSecond).sum()
-            / (speed * CAPACITY_PER_SECOND);
+        Math.max(rates.getSum(), rates.getMax() / threadShare) / (speed * CAPACITY_PER_SECOND);
     for (ModelGroup group : led) {
       ReplicaStatus.Builder replica = Objects.requireNonNull(replicas.get(group.index));
       double commandCount =
@@ -132,7 +141,8 @@ final class ModelNode {
             .setMetadataVersion(metadata.getVersion())
             .setControl(controller.getStatus())
             .setClockOutlier(fault == NodeFault.CLOCK_OUTLIER)
-            .setDiskFull(fault == NodeFault.DISK_FULL);
+            .setDiskSpareBytes(diskCapacity - replicas.size())
+            .setDiskFull(fault == NodeFault.DISK_FULL || replicas.size() >= diskCapacity);
     if (fixedPenalty != null) {
       status.getControlBuilder().setLeaderPenalty(fixedPenalty);
     }

@@ -26,7 +26,8 @@ class ConsensusScenarioTest {
   private final Timeline timeline = new Timeline(1);
   private final SimulatedGroup group =
       new SimulatedGroup(timeline, NODE_IDS, 0, /* hasStoppedClocks= */ true);
-  private final GroupOwner owner = new GroupOwner(group, List.of("a", "b", "c"));
+  private final GroupOwner owner =
+      new GroupOwner(group, List.of("a", "b", "c"), /* prefersFiveVoters= */ false);
   private long proposalCount;
 
   @BeforeEach
@@ -188,6 +189,94 @@ class ConsensusScenarioTest {
     waitUntil(() -> getQuarantineReason("b").isEmpty() && getCore("b").getLeaderId() != null);
   }
 
+  @Test
+  void rebootedReplicaOfFiveProvesItsDiskBesideTwoDeadVoters() {
+    moveTo("abcde");
+    group.killProcess(group.getMachine("d"));
+    group.killProcess(group.getMachine("e"));
+    assertThat(sealAndReboot("c").state.getSealHolderIdsList()).containsExactly("a", "b");
+
+    owner.startReplica(group.getMachine("c"));
+
+    waitUntil(() -> getQuarantineReason("c").isEmpty());
+    commitEntry("abc");
+  }
+
+  @Test
+  void sealGoesToTwoOfThreeReachablePeers() {
+    moveTo("abcde");
+    group.killProcess(group.getMachine("e"));
+
+    assertThat(sealAndReboot("c").state.getSealHolderIdsList()).containsExactly("a", "b");
+    assertThat(group.getMachine("d").disk.state.getHeldTokensOrThrow("c").getIsSeal()).isFalse();
+  }
+
+  @Test
+  void sealIsUsedOnceAlthoughTheGroupHasShrunk() {
+    moveTo("abcde");
+    group.killProcess(group.getMachine("e"));
+    LogDisk image = sealAndReboot("c");
+    owner.startReplica(group.getMachine("e"));
+    moveTo("abc");
+    cutLinks("b", "acde");
+    owner.startReplica(group.getMachine("c"));
+    timeline.runFor(5_000);
+    boolean isProvedByA = getQuarantineReason("c").isEmpty();
+
+    replaceDisk("c", image);
+    group.network.restoreLinks();
+    cutLinks("a", "bcde");
+    owner.startReplica(group.getMachine("c"));
+    timeline.runFor(5_000);
+
+    assertThat(isProvedByA).isFalse();
+    assertThat(getQuarantineReason("c")).contains("waiting for a");
+    verifyRecovery();
+  }
+
+  @Test
+  void sealThatOneHolderMissesIsNotStored() {
+    moveTo("abcde");
+    group.killProcess(group.getMachine("e"));
+    group.getMachine("b").process.pause(2_500 * Timeline.NS_PER_MS);
+    group.ifRunning("c", ReplicaProcess::stopCleanly);
+    waitUntil(() -> group.getMachine("c").process == null);
+    group.killProcess(group.getMachine("b"));
+
+    owner.startReplica(group.getMachine("c"));
+
+    waitUntil(() -> getQuarantineReason("c").isEmpty() && getCore("c").getLeaderId() != null);
+  }
+
+  @Test
+  void emptyReplicaOfFiveWaitsForEveryReport() {
+    moveTo("abcde");
+    group.killProcess(group.getMachine("e"));
+    replaceDisk("d", new LogDisk());
+
+    owner.startReplica(group.getMachine("d"));
+
+    commitEntry("abc");
+    assertThat(getQuarantineReason("d")).contains("waiting for e");
+    verifyRecovery();
+  }
+
+  /** Each letter is a node id. */
+  private void moveTo(String nodeIds) {
+    owner.startMove(List.of(nodeIds.split("")));
+    waitUntil(() -> !owner.isMoving());
+    timeline.runFor(1_000);
+  }
+
+  /** Returns an image of the stopped disk. */
+  private LogDisk sealAndReboot(String nodeId) {
+    Machine machine = group.getMachine(nodeId);
+    group.ifRunning(nodeId, ReplicaProcess::stopCleanly);
+    waitUntil(() -> machine.process == null);
+    group.cutPower(machine);
+    return machine.disk.copy();
+  }
+
   /** Returns the old machine of a, whose process is paused. */
   private Machine replaceLeaderAndCommitWithoutC() {
     Machine replaced = replaceMachine("a", new LogDisk());
@@ -199,7 +288,7 @@ class ConsensusScenarioTest {
   private Machine replaceMachine(String nodeId, LogDisk disk) {
     Machine replaced = group.getMachine(nodeId);
     replaced.process.pause(20_000 * Timeline.NS_PER_MS);
-    group.checker.faultyDiskId = nodeId;
+    group.checker.faultyDiskIds.add(nodeId);
     Machine replacement = group.replaceMachine(replaced);
     replacement.disk = disk;
     verifyRecovery();
@@ -296,7 +385,7 @@ class ConsensusScenarioTest {
   }
 
   private void replaceDisk(String nodeId, LogDisk disk) {
-    group.checker.faultyDiskId = nodeId;
+    group.checker.faultyDiskIds.add(nodeId);
     group.cutPower(group.getMachine(nodeId));
     group.getMachine(nodeId).disk = disk;
   }

@@ -23,6 +23,23 @@ class ConsensusSimulationTest {
   }
 
   @Test
+  void fiveVotersSurviveTwoFaultyDisks() {
+    long firstSeed = ConsensusSimulation.FIRST_FIVE_VOTER_SEED;
+    long faultCount =
+        LongStream.range(firstSeed, firstSeed + 500)
+            .parallel()
+            .map(seed -> ConsensusSimulation.runSeed(seed).get("double disk faults"))
+            .sum();
+    assertThat(faultCount).isGreaterThan(200);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {200_001_407, 200_001_452})
+  void fiveVotersGoOnWithoutAnUncommittedEntryThatAStoredFloorNames(long seed) {
+    assertThat(ConsensusSimulation.runSeed(seed).get("double disk faults")).isPositive();
+  }
+
+  @Test
   void recoversFromDiscardingTwoEmptyLogs() {
     assertThat(ConsensusSimulation.runSeed(4_075).get("entries")).isPositive();
   }

@@ -134,6 +134,17 @@ class LeadershipTest {
   }
 
   @Test
+  void machineWithSaturatedThreadsGivesLeadersToNodesThatHaveTwiceAsMany() {
+    startCluster(6);
+    cluster.getNode("n0").speed = 0.5;
+    cluster.getNode("n0").threadShare = 0.35;
+    setLoad(7000);
+    cluster.runFor(120);
+
+    assertThat(cluster.countLedPartitions("n0")).isOne();
+  }
+
+  @Test
   void leaderOfAHotPartitionGetsFewerOthers() {
     startCluster(3);
     setLoad(2000);
@@ -166,16 +177,14 @@ class LeadershipTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"3,0", "4,1", "12,1"})
-  void balancesLeadersFromAnyStartAndThenStops(int nodeCount, int tolerance) {
+  @ValueSource(ints = {3, 4, 12})
+  void balancesLeadersFromAnyStartAndThenStops(int nodeCount) {
     int partitionCount = 4 * nodeCount;
     for (int seed = 0; seed < 200; seed++) {
       cluster = new ModelCluster(seed, nodeCount, 0, partitionCount);
       cluster.runFor(50);
       int transferCount = cluster.transferCount;
-      assertThat(listLeaderCounts())
-          .as("seed %d", seed)
-          .allMatch(count -> Math.abs(count - 4) <= tolerance);
+      assertThat(listLeaderCounts()).as("seed %d", seed).containsOnly(4L);
 
       assertThat(transferCount).as("seed %d", seed).isLessThan(3 * partitionCount);
       cluster.runFor(5);

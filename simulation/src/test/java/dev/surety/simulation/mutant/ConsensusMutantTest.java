@@ -150,6 +150,44 @@ class ConsensusMutantTest extends MutantTest {
             "",
             runScenario("replicaThatMissesTheReplyToItsSealRestartsBesideADeadVoter")),
         new Mutant(
+            "ANY_QUORUM_CONFIRMS_A_SEAL",
+            "raft.trust.DiskProofs",
+            "&& confirmingIds.containsAll(own.getSealHolderIdsList())",
+            "",
+            runScenario("sealIsUsedOnceAlthoughTheGroupHasShrunk")),
+        new Mutant(
+            "SEAL_GOES_TO_EVERY_PEER",
+            "raft.trust.DiskProofs",
+            "holderIds.remove(id);",
+            "",
+            runScenario("sealGoesToTwoOfThreeReachablePeers")),
+        new Mutant(
+            "STORES_A_SEAL_THAT_A_HOLDER_LACKS",
+            "raft.trust.TokenExchange",
+            "!isStoredById.containsValue(false)",
+            "isStoredById.containsValue(true)",
+            runScenario("sealThatOneHolderMissesIsNotStored")),
+        new Mutant(
+            "UNPROVED_VOTER_NEEDS_A_MAJORITY",
+            "raft.trust.DiskVerdict",
+            "!isVoter &&",
+            "",
+            runScenario("emptyReplicaOfFiveWaitsForEveryReport")),
+        new Mutant(
+            "FIVE_VOTERS_KEEP_A_LOST_FLOOR",
+            "raft.trust.DiskVerdict",
+            "!StoredFloors.mayDropFloors(voters, reports)",
+            "true",
+            Detector.runTest(
+                "simulation.consensus.ConsensusSimulationTest#fiveVotersGoOnWithoutAnUncommittedEntryThatAStoredFloorNames")),
+        new Mutant(
+            "THREE_VOTERS_DROP_A_LOST_FLOOR",
+            "raft.trust.StoredFloors",
+            "Math.max(0, 2 - faultyIds.size())",
+            "0",
+            Detector.runTest(
+                "raft.trust.StoredFloorsTest#threeVotersWaitForAFloorThatNoLogReaches")),
+        new Mutant(
             "CHECKS_IN_ONE_ROUND",
             "raft.trust.DiskCheck",
             "earlierReporterIds.addAll(reports.keySet()); reports = new TreeMap<>();",

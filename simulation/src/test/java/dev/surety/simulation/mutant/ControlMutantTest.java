@@ -75,9 +75,28 @@ class ControlMutantTest extends MutantTest {
         new Mutant(
             "TRANSFER_WITHOUT_GAIN",
             "core.control.LeaderPlanner",
-            "gain > 0",
-            "gain >= 0",
+            "it.gain() == 0 && it.isPreferred()",
+            "it.gain() == 0",
             Detector.runTest("simulation.control.ControlSimulationTest#recoversOnceFaultsStop")),
+        new Mutant(
+            "NO_PATH_STEPS",
+            "core.control.LeaderPlanner",
+            "steps.add(transfer);",
+            "",
+            Detector.runTest(
+                "simulation.control.ControlSimulationTest#grownClusterHasEquallyManyReplicasAndLeadersOnEachNode")),
+        new Mutant(
+            "REPAIR_FILLS_A_DISK",
+            "core.metadata.MovePlanner",
+            ">= incomingBytes.getOrDefault(id, 0L) + 2 * getStoredBytes(group)",
+            ">= 0",
+            Detector.runTest("simulation.control.ZoneTest#repairFillsNoDisk")),
+        new Mutant(
+            "FOURTH_VOTER_BESIDE_A_STOPPED_ONE",
+            "core.metadata.MovePlanner",
+            "&& mayRaiseQuorum",
+            "",
+            Detector.runTest("simulation.control.ZoneTest#groupBesideAStoppedVoterGetsNoFourth")),
         new Mutant(
             "WEIGHT_FOLLOWS_NOISE",
             "core.control.LoadTracker",

@@ -1,0 +1,54 @@
+package dev.surety.simulation.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class SlowMachineTest {
+  @Test
+  void leaderGoesToTheFastestReplica() {
+    ModelCluster cluster = startCluster(3, 12);
+    cluster.getNode("n0").speed = 0.6;
+    cluster.getNode("n2").speed = 1.5;
+    cluster.groups.forEach(group -> group.commandsPerSecond = 5800);
+    cluster.runFor(60);
+
+    assertThat(cluster.nodes.keySet()).map(cluster::countLedPartitions).containsExactly(3L, 4L, 5L);
+    int transferCount = cluster.transferCount;
+    cluster.runFor(20);
+    assertThat(cluster.transferCount).isEqualTo(transferCount);
+  }
+
+  @Test
+  void leaderStaysIfItsSuccessorWouldBeBusierStill() {
+    ModelCluster cluster = startCluster(6, 12);
+    cluster.getNode("n0").speed = 0.72;
+    cluster.groups.forEach(group -> group.commandsPerSecond = 14_000);
+    cluster.runFor(120);
+
+    assertThat(cluster.getNode("n0").controller.getStatus().getLeaderPenalty()).isPositive();
+    assertThat(cluster.transferCount).isZero();
+  }
+
+  @Test
+  void penaltyOfASmallClusterEndsWhenItGrows() {
+    ModelCluster cluster = startCluster(3, 24);
+    cluster.getNode("n0").speed = 0.4;
+    cluster.groups.forEach(group -> group.commandsPerSecond = 3000);
+    cluster.runFor(60);
+    assertThat(cluster.countLedPartitions("n0")).isLessThan(6);
+
+    IntStream.range(0, 9).forEach(_ -> cluster.addNode());
+    cluster.runFor(60);
+
+    assertThat(cluster.nodes.keySet()).map(cluster::countLedPartitions).containsOnly(2L);
+  }
+
+  private static ModelCluster startCluster(int nodeCount, int partitionCount) {
+    var cluster = new ModelCluster(1, nodeCount, 0, partitionCount);
+    cluster.runFor(60);
+    cluster.transferCount = 0;
+    return cluster;
+  }
+}
