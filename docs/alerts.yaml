@@ -88,6 +88,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} is sick and leads nothing. For the reason, run: surety cluster status"
+      - alert: SuretyZoneHoldsMajority
+        expr: max by (zone) (surety_zone_majority_groups) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "The loss of zone {{ $labels.zone }} would stop {{ $value }} groups. Run: surety cluster status"
+      - alert: SuretyUnderReplicated
+        expr: max(surety_under_replicated_groups) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} groups lack a replica. Add a node or disk space."
       - alert: SuretyDiskFull
         expr: surety_node_disk_full == 1
         labels: {severity: page}

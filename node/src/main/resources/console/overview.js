@@ -12,6 +12,7 @@ import {
   createTable,
   formatCount,
 } from './dom.js';
+import { createPlacementWarnings, createZonePanel } from './zones.js';
 
 /** @import { Cluster, Figure, Provider, Providers } from "./types.js" */
 
@@ -33,10 +34,12 @@ export async function renderOverview() {
     createTiles(cluster, latest),
     cluster.awaits_disk_confirmation ? createElement('p', 'panel warning', DISK_WARNING) : null,
     latest.complete ? null : createElement('p', 'panel warning', incomplete),
+    ...createPlacementWarnings(cluster),
     createArchiveLine(cluster),
     createRecoveryPanel(cluster),
     createElement('div', 'providers', ...latest.providers.map(createProviderPanel)),
     createElement('div', 'providers', createNodePanel(cluster), createProcessorPanel(cluster)),
+    createZonePanel(cluster),
   ];
 }
 
@@ -106,6 +109,7 @@ function createTiles(cluster, { providers, complete }) {
   const tiles = {
     'Nodes ready': createFraction(cluster.nodes.map((node) => node.ready)),
     'Partitions available': createFraction(cluster.partitions.map((partition) => partition.available)),
+    Replicas: String(cluster.replica_count ?? 3),
     Workers: createElement(
       'span',
       cluster.workers.length > 0 ? '' : 'bad',

@@ -69,6 +69,16 @@ export interface Cluster {
     clock_outlier: boolean | null;
   }[];
   partitions: { available: boolean; replicas: { node: string; damage: string | null }[] }[];
+  replica_count?: number;
+  warnings?: string[];
+  zones?: {
+    name: string;
+    nodes: string[];
+    reachable_node_count: number;
+    replica_count: number;
+    leader_count: Figure;
+    majority_group_count: number;
+  }[];
   workers: { id: string }[];
   workers_complete?: boolean;
   processors: { id: string; version: number; state: string; worker_count: Figure; lag_ms: Figure }[];

@@ -352,6 +352,12 @@ public final class AdminClient {
     return leaders.path("recovery_count").asInt() > 0;
   }
 
+  /** Starts to give each partition and the metadata group 3 or 5 replicas. */
+  public JsonNode setReplicaCount(int replicaCount) {
+    ObjectNode body = JsonNodeFactory.instance.objectNode().put("replica_count", replicaCount);
+    return transport.fetchJson(Request.create("PUT", "cluster", "replicas").withJson(body));
+  }
+
   /** Starts to move the member's replicas to other members. */
   public JsonNode drainMember(String id) {
     return transport.fetchJson(Request.create("POST", "cluster", "members", id, "drain"));

@@ -47,6 +47,15 @@ public final class ClusterCommand {
                           .asText(node.path("sick_reason").asText("ready"))
                       : "unreachable"));
 
+  private static final List<Column<JsonNode>> ZONE_COLUMNS =
+      List.of(
+          createColumn("ZONE", "name"),
+          createColumn("NODES", "nodes"),
+          createColumn("REACHABLE", "reachable_node_count"),
+          createColumn("LEADS", "leader_count"),
+          createColumn("REPLICAS", "replica_count"),
+          createColumn("MAJORITY OF", "majority_group_count"));
+
   private static final List<Column<JsonNode>> PARTITION_COLUMNS =
       List.of(
           createColumn("PARTITION", "index"),
@@ -76,6 +85,24 @@ public final class ClusterCommand {
   @Command(name = "members", description = "List the members.")
   void listMembers(@Mixin Connection connection) throws IOException {
     printMembers(connection, admin -> admin.getCluster().path("nodes"));
+  }
+
+  @Command(
+      name = "set-replicas",
+      description = "Start to give each partition and the metadata group 3 or 5 replicas.")
+  void setReplicaCount(
+      @Mixin Connection connection, @Parameters(paramLabel = "COUNT") int replicaCount)
+      throws IOException {
+    connection.runCommand(
+        (client, output) -> {
+          JsonNode result = client.getAdmin().setReplicaCount(replicaCount);
+          output.printResult(
+              result,
+              () ->
+                  output.printLine(
+                      "Each group is moving to %d replicas. `surety cluster status` shows the progress."
+                          .formatted(replicaCount)));
+        });
   }
 
   @Command(name = "drain", description = "Start to move a member's replicas to the others.")
@@ -118,6 +145,12 @@ public final class ClusterCommand {
           "If they are current, run `surety providers resume NAME` for each. If they are images, start empty nodes with --restore-from if the cluster had an archive, and otherwise restart these with --restore.");
       output.printLine("");
     }
+    for (JsonNode warning : cluster.path("warnings")) {
+      output.printLine("Warning: " + warning.asText());
+    }
+    if (!cluster.path("warnings").isEmpty()) {
+      output.printLine("");
+    }
     output.printFields(
         cluster,
         List.of(
@@ -125,6 +158,8 @@ public final class ClusterCommand {
             createColumn("Archive", "archive/state"),
             new Column<>(
                 "Partitions", c -> availableCount + " of " + partitions.size() + " available"),
+            createColumn("Replicas", "replica_count"),
+            new Column<>("Metadata on", c -> formatReplicas(c.path("metadata_group"))),
             new Column<>(
                 "Workers",
                 c ->
@@ -137,6 +172,7 @@ public final class ClusterCommand {
       output.printFields(cluster, RECOVERY_FIELDS);
     }
     output.printSection(cluster.path("nodes"), NODE_COLUMNS);
+    output.printSection(cluster.path("zones"), ZONE_COLUMNS);
     output.printSection(
         cluster.path("workers"),
         List.of(

@@ -35,6 +35,9 @@ final class LeaderPlanner {
   /** The status of a follower is up to one gossip interval older than the leader's own. */
   private static final long MAX_LAG_ENTRY_COUNT = 500;
 
+  /** A node whose leaders each take less of the time is no bottleneck. */
+  private static final double MIN_BOTTLENECK_SHARE = 0.1;
+
   /** Covers the noise of the busy shares. */
   private static final double MIN_RELIEF_RATIO = 1.1;
 
@@ -239,6 +242,7 @@ final class LeaderPlanner {
       int targetCount = getLoad(targetId) - getPenalty(targetId) + weight;
       return getPenalty(sourceId) > 0
           && targetCount > sourceCount
+          && loads.getBusyShare(targetId) >= MIN_BOTTLENECK_SHARE
           && MIN_RELIEF_RATIO * loads.getBusyShare(targetId) * targetCount
               > loads.getBusyShare(sourceId) * (targetCount - weight);
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.UnknownFieldSet;
+import dev.surety.protocol.ClusterMetadata;
 import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.Member;
 import dev.surety.protocol.MemberState;
@@ -59,5 +60,23 @@ class MetadataFeatureVersionTest {
     assertThatThrownBy(() -> MetadataRules.applyCommand(group.state, command.build()))
         .isInstanceOf(NewerFeatureException.class)
         .hasMessageContaining("upgrade this node");
+  }
+
+  @Test
+  void replicaCountChangesOnlyFromVersionThree() {
+    ClusterMetadata old = new MetadataFixture(5, 0, 4).state;
+    MetadataCommand command = MetadataCommand.newBuilder().setSetReplicaCount(5).build();
+
+    assertThat(ReplicaCounts.findRefusal(old, command)).isPresent();
+    assertThat(
+            MetadataRules.applyCommand(old, command.toBuilder().setFeatureVersion(2).build())
+                .getError()
+                .getMessage())
+        .contains("Finish upgrading");
+    assertThat(
+            MetadataRules.applyCommand(old, command.toBuilder().setFeatureVersion(3).build())
+                .getMetadata()
+                .getReplicaCount())
+        .isEqualTo(5);
   }
 }

@@ -120,8 +120,8 @@ final class RestoreScenario {
         (_, _, recordedAtMs) -> recordedAtMs < killMicros / 1000 - 10_000);
   }
 
-  /** The archive is enabled meanwhile, so it has its usual mix of base snapshots and log. */
-  private static void loadHistory(Testbed testbed, StreamSet streams, long eventCount) {
+  /** An archive that is enabled meanwhile has its usual mix of base snapshots and log. */
+  static void loadHistory(Testbed testbed, StreamSet streams, long eventCount) {
     for (long count = 0; count < eventCount; count += BURST_EVENT_COUNT) {
       long seed = testbed.createSeed();
       testbed.loadEvents(

@@ -130,6 +130,16 @@ public final class ChaosCommand implements Callable<Integer> {
   List<Fault> faults = List.of(Fault.values());
 
   @Option(
+      names = "--replicas",
+      paramLabel = "3|5",
+      description =
+          "The replica count, and the node count without --zones. Default: ${DEFAULT-VALUE}.")
+  int replicaCount = 3;
+
+  @Option(names = "--zones", description = "Runs six nodes in three zones.")
+  boolean hasZones;
+
+  @Option(
       names = "--each-fault",
       description = "Goes on past --duration until each fault has been injected.")
   boolean injectsEachFault;
@@ -171,6 +181,7 @@ public final class ChaosCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     ChaosRun.Options options = createOptions();
+    selectFaults();
     PrintWriter output = spec.commandLine().getOut();
     Path directory =
         Directories.createUnique(parentDirectory, "surety-chaos-" + seed + "-").toRealPath();
@@ -199,6 +210,15 @@ public final class ChaosCommand implements Callable<Integer> {
           spec.commandLine(),
           "--rate times --duration: expected at most " + MAX_EVENT_COUNT + " events");
     }
+    if (replicaCount != 3 && replicaCount != 5) {
+      throw new ParameterException(
+          spec.commandLine(), "--replicas: expected 3 or 5, actual " + replicaCount);
+    }
+    if (existing != null && (replicaCount != 3 || hasZones)) {
+      throw new ParameterException(
+          spec.commandLine(),
+          "omit --replicas and --zones: a run does not configure the cluster of --nodes");
+    }
     if (existing != null && archiveUrl != null) {
       throw new ParameterException(
           spec.commandLine(), "omit --archive: a run does not configure the cluster of --nodes");
@@ -217,6 +237,20 @@ public final class ChaosCommand implements Callable<Integer> {
         eventsPerSecond,
         providerSet,
         CheckOptions.DEFAULT.withSettleTimeout(settleTimeout).withClockTolerance(clockTolerance));
+  }
+
+  /** A fault that needs more nodes is no part of the default, and is refused by name. */
+  private void selectFaults() {
+    Map<Fault, String> excluded = new ClusterShape(replicaCount, hasZones).listUnavailableFaults();
+    if (spec.commandLine().getParseResult().hasMatchedOption("--faults")) {
+      for (Fault fault : faults) {
+        if (excluded.containsKey(fault)) {
+          throw new ParameterException(
+              spec.commandLine(), "--faults: " + fault + ": " + excluded.get(fault));
+        }
+      }
+    }
+    faults = faults.stream().filter(fault -> !excluded.containsKey(fault)).toList();
   }
 
   private boolean runAndReport(ChaosRun.Options options, Path directory, Timeline timeline)
@@ -256,7 +290,16 @@ public final class ChaosCommand implements Callable<Integer> {
     if (existing == null) {
       PortRange ports = basePort == null ? PortRange.findFreeRange() : new PortRange(basePort);
       String url = LocalCluster.resolveArchiveUrl(archiveUrl, directory);
-      var target = new LocalTarget(options, faults, url, directory, ports, timeline, findings);
+      var target =
+          new LocalTarget(
+              options,
+              new ClusterShape(replicaCount, hasZones),
+              faults,
+              url,
+              directory,
+              ports,
+              timeline,
+              findings);
       target.setSdk(new Sdk(sdkName));
       return target;
     }

@@ -13,13 +13,14 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 
 /**
- * Faults of every disk at once, which only the archive can repair. Each ends with the three nodes
- * of the run serving again.
+ * Faults of every disk at once, which only the archive can repair. Each ends with the nodes of the
+ * run serving again.
  */
 final class DisasterFaults implements FaultInjector {
-  private static final List<Integer> ALL_INDEXES = List.of(0, 1, 2);
+
   private static final List<Integer> OTHER_NODE_COUNTS = List.of(1, 2, 3, 5);
 
   private final LocalCluster cluster;
@@ -178,7 +179,7 @@ final class DisasterFaults implements FaultInjector {
     }
     procedure.recordImageStart();
     timeline.record("every node starts from its image");
-    startAfterReboot(ALL_INDEXES);
+    startAfterReboot(listIndexes());
     if (isOld) {
       waitForExit(cluster, "a node on an old image");
     } else {
@@ -202,7 +203,7 @@ final class DisasterFaults implements FaultInjector {
   private void rebootNodes(Random random) throws IOException {
     nodeFaults.waitForRecovery();
     ManagedProcess.killAll(cluster.getNodes());
-    startAfterReboot(ALL_INDEXES);
+    startAfterReboot(listIndexes());
     for (int count = random.nextInt(3); count > 0; count--) {
       if (random.nextBoolean()) {
         startAfterReboot(killStartingNodes("reboot", random));
@@ -217,7 +218,8 @@ final class DisasterFaults implements FaultInjector {
    * Kills one node or all, up to 3 s after the first has begun to answer. Returns their indexes.
    */
   private List<Integer> killStartingNodes(String description, Random random) {
-    List<Integer> indexes = random.nextBoolean() ? ALL_INDEXES : List.of(random.nextInt(3));
+    List<Integer> indexes =
+        random.nextBoolean() ? listIndexes() : List.of(random.nextInt(cluster.getNodes().size()));
     nodeFaults.waitUntilLive(indexes.getFirst());
     sleepBetween(0, 3_000, random);
     nodeFaults.restartCrashedNodes();
@@ -236,6 +238,10 @@ final class DisasterFaults implements FaultInjector {
       Files.createDirectory(witnessDirectory);
       cluster.getNodes().get(index).start();
     }
+  }
+
+  private List<Integer> listIndexes() {
+    return IntStream.range(0, cluster.getNodes().size()).boxed().toList();
   }
 
   private Path getImageDirectory(int index) {

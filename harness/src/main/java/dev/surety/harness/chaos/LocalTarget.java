@@ -22,7 +22,7 @@ import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Three nodes, two workers and the mocks as child processes, with every kind of fault. */
+/** The nodes, two workers and the mocks as child processes, with every kind of fault. */
 final class LocalTarget implements ChaosTarget {
   /** Above every pause of a node. The default of 10 minutes exceeds the settle timeout. */
   private static final Duration MAX_SENDER_PAUSE = Duration.ofSeconds(30);
@@ -42,6 +42,7 @@ final class LocalTarget implements ChaosTarget {
   /** Starts no process. */
   LocalTarget(
       ChaosRun.Options options,
+      ClusterShape shape,
       List<Fault> faults,
       @Nullable String archiveUrl,
       Path directory,
@@ -53,7 +54,10 @@ final class LocalTarget implements ChaosTarget {
     this.archiveUrl = archiveUrl;
     this.timeline = timeline;
     this.findings = findings;
-    cluster = new LocalCluster(ClusterOptions.of(directory, ports, null));
+    cluster =
+        new LocalCluster(new ClusterOptions(directory, ports, shape.getNodeCount(), 2, null, null));
+    shape.configureCluster(cluster);
+
     mocks = cluster.getMocks().getProviders();
     cluster
         .getMocks()
@@ -71,7 +75,7 @@ final class LocalTarget implements ChaosTarget {
     DiskShim diskShim =
         installShim(
             "DISK", cluster::getDataDirectory, Fault.SLOW_DISK, Fault.FULL_DISK, Fault.READ_ERROR);
-    nodeFaults = new NodeFaults(cluster, links, diskShim, timeline, findings);
+    nodeFaults = new NodeFaults(cluster, shape, links, diskShim, timeline, findings);
     archiveShim = installArchiveShim();
     RestoreProcedure.createWitnessDirectories(cluster);
     if (archiveUrl == null) {

@@ -23,19 +23,18 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Faults of the three nodes, their network and their disks. The promises cover one damaged disk at
- * a time, so every node must be ready before and after a fault that damages one.
+ * Faults of the nodes, their network and their disks. The promises cover a minority of damaged
+ * disks at a time, so every node must be ready before and after a fault that damages one.
  */
 final class NodeFaults implements FaultInjector {
   /** These take the majority from every group. No fault of one node at a time is an outage. */
   private static final Set<Fault> MAJORITY_FAULTS =
       Set.of(
-          Fault.KILL_TWO_NODES,
           Fault.KILL_ALL_NODES,
-          Fault.PAUSE_TWO_NODES,
           Fault.PAUSE_ALL_NODES,
           Fault.ISOLATE_ALL_NODES,
           Fault.WIPED_DISK_WITH_LAGGING_REPLICA,
@@ -44,6 +43,7 @@ final class NodeFaults implements FaultInjector {
   private static final int MAX_TABLE_ATTEMPT_COUNT = 5;
 
   private final LocalCluster cluster;
+  private final ClusterShape shape;
   private final PeerLinks links;
   private final @Nullable DiskShim diskShim;
   private final Timeline timeline;
@@ -52,11 +52,13 @@ final class NodeFaults implements FaultInjector {
 
   NodeFaults(
       LocalCluster cluster,
+      ClusterShape shape,
       PeerLinks links,
       @Nullable DiskShim diskShim,
       Timeline timeline,
       Findings findings) {
     this.cluster = cluster;
+    this.shape = shape;
     this.links = links;
     this.diskShim = diskShim;
     this.timeline = timeline;
@@ -66,12 +68,14 @@ final class NodeFaults implements FaultInjector {
 
   @Override
   public void injectFault(Fault fault, Random random, Outages outages) throws IOException {
-    List<Integer> order = new ArrayList<>(List.of(0, 1, 2));
+    List<Integer> order =
+        new ArrayList<>(IntStream.range(0, shape.getNodeCount()).boxed().toList());
     Collections.shuffle(order, random);
     int victim = order.getFirst();
     restartCrashedNodes();
     timeline.record(fault + ": order " + order.stream().map(LocalCluster::getNodeId).toList());
-    if (MAJORITY_FAULTS.contains(fault)) {
+    boolean stopsTwo = fault == Fault.KILL_TWO_NODES || fault == Fault.PAUSE_TWO_NODES;
+    if (MAJORITY_FAULTS.contains(fault) || (stopsTwo && shape.getToleratedCount() < 2)) {
       outages.startOutage(fault.track, System.currentTimeMillis());
     }
     switch (fault) {
@@ -93,6 +97,9 @@ final class NodeFaults implements FaultInjector {
         replacements.replaceTwice(getNode(victim));
         waitForRecovery();
       }
+      case LOSE_ZONE, LOSE_TWO_DISKS, CHANGE_REPLICA_COUNT ->
+          new TopologyFaults(cluster, shape, this, links, timeline)
+              .injectFault(fault, order, random);
       case LEADER_CHURN -> churnLeaders(order, random);
       case PAUSE_ALL_NODES -> pauseNodes(order, random);
       case ISOLATE_NODE, ISOLATE_NODE_ONE_WAY, CUT_LINK, ISOLATE_ALL_NODES ->
@@ -116,6 +123,12 @@ final class NodeFaults implements FaultInjector {
   void waitForRecovery() {
     RecoveryWait.waitForRecovery(
         () -> findProblem(cluster.getClient().getNodeUrls()), System::nanoTime, timeline);
+  }
+
+  /** Waits only for the nodes with {@code indexes}, which have to serve every partition. */
+  void waitForRecovery(List<Integer> indexes) {
+    List<URI> urls = indexes.stream().map(cluster::getNodeUrl).toList();
+    RecoveryWait.waitForRecovery(() -> findProblem(urls), System::nanoTime, timeline);
   }
 
   private Optional<String> findProblem(List<URI> nodeUrls) {
@@ -150,19 +163,22 @@ final class NodeFaults implements FaultInjector {
     getNode(index).start();
   }
 
-  /** The last node of {@code order} stays down until the other two serve every partition again. */
+  /**
+   * The last node of {@code order}, or two of five, stay down until the others serve every
+   * partition again.
+   */
   private void restartWhileOneIsDown(List<Integer> order, Runnable restart, Random random) {
     waitForRecovery();
-    ManagedProcess downNode = getNode(order.getLast());
-    downNode.kill();
+    int runningCount = order.size() - shape.getToleratedCount();
+    List<ManagedProcess> downNodes = order.stream().skip(runningCount).map(this::getNode).toList();
+    ManagedProcess.killAll(downNodes);
     try {
       sleepBetween(0, 3_000, random);
       restart.run();
-      List<URI> urls = order.subList(0, 2).stream().map(cluster::getNodeUrl).toList();
-      RecoveryWait.waitForRecovery(() -> findProblem(urls), System::nanoTime, timeline);
+      waitForRecovery(order.subList(0, runningCount));
       sleepBetween(1_000, 3_000, random);
     } finally {
-      downNode.start();
+      downNodes.forEach(ManagedProcess::start);
     }
   }
 
@@ -203,9 +219,9 @@ final class NodeFaults implements FaultInjector {
   }
 
   /** Returns one to three nodes, and starts an outage if they are a majority. */
-  private static List<Integer> selectDisks(List<Integer> order, Random random, Outages outages) {
+  private List<Integer> selectDisks(List<Integer> order, Random random, Outages outages) {
     List<Integer> indexes = order.subList(0, 1 + random.nextInt(3));
-    if (indexes.size() > 1) {
+    if (indexes.size() > shape.getToleratedCount()) {
       outages.startOutage(Fault.Track.NODES, System.currentTimeMillis());
     }
     return indexes;
@@ -340,7 +356,7 @@ final class NodeFaults implements FaultInjector {
   }
 
   /** Copies a node's disk, either between two runs of its process or during one. */
-  private Path copyDisk(int index, boolean restart) {
+  Path copyDisk(int index, boolean restart) {
     Path copy = cluster.getOptions().directory().resolve("old-disk");
     if (restart) {
       getNode(index).kill();
@@ -359,30 +375,35 @@ final class NodeFaults implements FaultInjector {
   /**
    * Two nodes acknowledge writes that the third misses. One of the two then forgets them while the
    * other is down, so the forgetful node and the lagging one are a majority without those writes.
+   * With five replicas, two nodes lag, and a second one forgets everything.
    *
    * @param oldCopy the disk that the forgetful node returns with; null for an empty one
    */
   private void loseWritesOfQuorumMember(List<Integer> order, @Nullable Path oldCopy, Random random)
       throws IOException {
-    ManagedProcess forgetful = getNode(order.get(0));
-    ManagedProcess witness = getNode(order.get(1));
-    links.isolateNode(order.get(2), true, true);
+    int faultyCount = shape.getToleratedCount();
+    int currentCount = order.size() - faultyCount;
+    List<ManagedProcess> current = order.stream().limit(currentCount).map(this::getNode).toList();
+    List<ManagedProcess> witnesses = current.subList(faultyCount, currentCount);
+    order.stream().skip(currentCount).forEach(index -> links.isolateNode(index, true, true));
     sleepBetween(4_000, 6_000, random);
-    ManagedProcess.killAll(List.of(forgetful, witness));
-    Path data = cluster.getDataDirectory(order.get(0));
-    if (oldCopy == null) {
-      Directories.deleteRecursively(data);
-    } else {
-      DiskDamage.replaceDirectory(data, oldCopy);
+    ManagedProcess.killAll(current);
+    for (int index : order.subList(0, faultyCount)) {
+      if (oldCopy == null || index != order.getFirst()) {
+        Directories.deleteRecursively(cluster.getDataDirectory(index));
+      } else {
+        DiskDamage.replaceDirectory(cluster.getDataDirectory(index), oldCopy);
+      }
     }
     links.healLinks(true);
-    forgetful.start();
+    current.subList(0, faultyCount).forEach(ManagedProcess::start);
     timeline.record(
-        forgetful.getName() + " starts; only " + witness.getName() + " has every write");
-    // The two get time to elect a leader, however long the process takes to start.
-    waitUntilLive(order.get(0));
+        "the forgetful nodes start; every write is only on "
+            + witnesses.stream().map(ManagedProcess::getName).toList());
+    // The running nodes get time to elect a leader, however long a process takes to start.
+    order.subList(0, faultyCount).forEach(this::waitUntilLive);
     sleepBetween(6_000, 9_000, random);
-    witness.start();
+    witnesses.forEach(ManagedProcess::start);
   }
 
   /** Also returns if the node has exited, and after the recovery timeout. */

@@ -55,6 +55,16 @@ final class PeerLinks implements AutoCloseable {
     }
   }
 
+  /** Blocks both directions between {@code nodes} and all others. */
+  void isolateNodes(List<Integer> nodes) {
+    for (int peer = 0; peer < nodeCount; peer++) {
+      for (int node : nodes.contains(peer) ? List.<Integer>of() : nodes) {
+        blockLink(node, peer);
+        blockLink(peer, node);
+      }
+    }
+  }
+
   /**
    * Unblocks every link.
    *

@@ -54,7 +54,7 @@ final class ReplacementFault {
   private void removeMember(ManagedProcess node) {
     waitForCluster("the drain of " + node.getName(), status -> !holdsReplica(status, node));
     node.kill();
-    // The status does not list the metadata group, whose move may end last.
+    // The metadata group's move may end last.
     RecoveryWait.waitForRecovery(() -> tryRemoval(node), System::nanoTime, timeline);
   }
 

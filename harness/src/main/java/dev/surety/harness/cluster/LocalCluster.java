@@ -44,6 +44,7 @@ public final class LocalCluster implements AutoCloseable {
   private final Map<Integer, Integer> listenPorts = new HashMap<>();
   private final @Nullable MockProcess mocks;
   private Sdk sdk = Sdk.JAVA;
+  private List<ManagedProcess> deferredNodes = List.of();
   private boolean closed;
 
   /** Prepares the directory and the commands. Starts nothing. */
@@ -103,7 +104,9 @@ public final class LocalCluster implements AutoCloseable {
       if (mocks != null) {
         mocks.start();
       }
-      getProcesses().stream().filter(it -> !it.isAlive()).forEach(ManagedProcess::start);
+      getProcesses().stream()
+          .filter(it -> !it.isAlive() && !deferredNodes.contains(it))
+          .forEach(ManagedProcess::start);
       waitUntilReady();
       if (archiveUrl != null) {
         enableArchive(archiveUrl);
@@ -266,6 +269,13 @@ public final class LocalCluster implements AutoCloseable {
         .setOption("--peer-listen", formatAddress(options.ports().getPeerPort(nodeIndex)));
   }
 
+  /** Creates the cluster on the first nodes only. The others join when the caller starts them. */
+  public void deferNodes(int initialNodeCount) {
+    deferredNodes = getNodes().subList(initialNodeCount, nodes.size());
+    String peers = formatPeers(initialNodeCount, options.ports()::getPeerPort);
+    nodes.stream().limit(initialNodeCount).forEach(it -> it.getSpec().setOption("--peers", peers));
+  }
+
   /** Makes one node listen on another port than that of its URL, where the caller puts a proxy. */
   public void setListenPort(int nodeIndex, int port) {
     listenPorts.put(nodeIndex, port);
@@ -396,7 +406,7 @@ public final class LocalCluster implements AutoCloseable {
 
   private ObjectNode buildManifest() {
     ObjectNode manifest = JsonNodeFactory.instance.objectNode();
-    for (int index = 0; index < nodes.size(); index++) {
+    for (int index = 0; index < nodes.size() - deferredNodes.size(); index++) {
       manifest
           .withArray("nodes")
           .add(
@@ -428,7 +438,11 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   private String formatPeers(IntUnaryOperator portOfPeer) {
-    return IntStream.range(0, options.nodeCount())
+    return formatPeers(options.nodeCount(), portOfPeer);
+  }
+
+  private static String formatPeers(int nodeCount, IntUnaryOperator portOfPeer) {
+    return IntStream.range(0, nodeCount)
         .mapToObj(index -> getNodeId(index) + "=" + formatAddress(portOfPeer.applyAsInt(index)))
         .collect(joining(","));
   }

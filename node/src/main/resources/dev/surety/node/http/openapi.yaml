@@ -461,8 +461,9 @@ components:
               available: {type: boolean}
               recovered: {type: boolean, description: Its leader has read its indexes}
               recovery_read_count: {type: [integer, "null"]}
+              majority_zone: &majorityZone {type: [string, "null"], description: The zone that holds most of its replicas}
               moving_to: {$ref: "#/components/schemas/Strings"}
-              replicas:
+              replicas: &replicas
                 type: array
                 items:
                   type: object
@@ -472,6 +473,25 @@ components:
                     applied_index: {type: [integer, "null"]}
                     quarantine_reason: {type: [string, "null"]}
                     damage: {type: [string, "null"], description: What the scrub found}
+        metadata_group:
+          type: object
+          properties:
+            majority_zone: *majorityZone
+            moving_to: {$ref: "#/components/schemas/Strings"}
+            replicas: *replicas
+        replica_count: {enum: [3, 5], description: The replicas that each group should have}
+        zones:
+          type: array
+          items:
+            type: object
+            properties:
+              name: {type: string}
+              nodes: {$ref: "#/components/schemas/Strings"}
+              reachable_node_count: {type: integer}
+              replica_count: {type: integer}
+              leader_count: {type: [integer, "null"], description: On its reachable nodes}
+              majority_group_count: {type: integer, description: "The partitions, and the metadata group, of which it holds most replicas"}
+        warnings: {type: array, items: {type: string}, description: "A zone holds a group's majority, or a group lacks replicas"}
         workers:
           type: array
           items:
@@ -1139,6 +1159,15 @@ paths:
   /v1/cluster/members/{member}/drain:
     parameters: *member
     post: {operationId: drainMember, summary: Start to move a member's replicas away, x-scope: admin, responses: *memberResponses}
+  /v1/cluster/replicas:
+    put:
+      operationId: setReplicaCount
+      summary: Start to give each partition and the metadata group 3 or 5 replicas
+      x-scope: admin
+      requestBody:
+        required: true
+        content: &replicaCount {application/json: {schema: {type: object, required: [replica_count], properties: {replica_count: {type: integer, enum: [3, 5]}}}}}
+      responses: {"200": {description: The committed count, content: *replicaCount}, default: *problem}
   /v1/cluster/members/{member}/activate:
     parameters: *member
     post: {operationId: activateMember, summary: Let a member hold replicas again, x-scope: admin, responses: *memberResponses}

@@ -20,7 +20,7 @@ final class ClockFaults {
   ClockFaults(SimulatedCluster cluster) {
     this.cluster = cluster;
     timeline = cluster.timeline;
-    faultyCount = timeline.drawItem(List.of(1, 1, 2, Scenario.REPLICA_COUNT));
+    faultyCount = timeline.drawItem(List.of(1, 1, 2, cluster.scenario.replicaCount()));
   }
 
   void stepClocks() {

@@ -344,7 +344,7 @@ final class PromiseChecker {
       while (startTimesNs.getFirst() <= nowNs - rate.getPeriodMs() * Timeline.NS_PER_MS) {
         startTimesNs.removeFirst();
       }
-      long maxCount = rate.getRequestCount() * 11 / 10 + Scenario.REPLICA_COUNT;
+      long maxCount = rate.getRequestCount() * 11 / 10 + scenario.replicaCount();
       require(startTimesNs.size() <= maxCount, "burst above the rate limit", startTimesNs.size());
     }
   }

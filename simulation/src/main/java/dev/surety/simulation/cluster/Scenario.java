@@ -19,18 +19,19 @@ import java.util.List;
  * @param ambiguityProbability the share of provider calls that end without an answer
  */
 record Scenario(
+    int replicaCount,
     boolean resolvable,
     double dropMarkProbability,
     double ambiguityProbability,
     long faultDurationMs,
     long maxClockOffsetMs,
     List<ProviderDefinition> providers) {
-  static final int REPLICA_COUNT = 3;
+
   static final int PARTITION_COUNT = 2;
   static final long MAX_PAUSE_MS = 6_000;
   static final long REQUEST_LIFETIME_MS = 2_000;
 
-  static Scenario draw(Timeline timeline) {
+  static Scenario draw(Timeline timeline, int replicaCount) {
     boolean resolvable = timeline.drawChance(0.4);
     List<Contract> contracts =
         LegalContracts.listContracts(resolvable ? 400_000 : 40_000, 300, REQUEST_LIFETIME_MS);
@@ -72,6 +73,7 @@ record Scenario(
       providers.add(provider.build());
     }
     return new Scenario(
+        replicaCount,
         resolvable,
         dropMarkProbability,
         ambiguityProbability,

@@ -58,6 +58,10 @@ public final class SimulatedCluster {
   public static final long SENT_EVENT_SEED_OFFSET = 70_000_000;
 
   private static final long RANGE_SEED_COUNT = 100_000_000;
+
+  /** The second half of each 10,000,000 seeds has five nodes and replicas. */
+  public static final long FIVE_REPLICA_SEED_OFFSET = 5_000_000;
+
   private static final long EVIDENCE_TIMEOUT_MS = 120_000;
   private static final long SETTLE_TIMEOUT_MS = 3_600_000;
   private static final int WORKER_COUNT = 2;
@@ -106,7 +110,9 @@ public final class SimulatedCluster {
 
   private SimulatedCluster(long seed) {
     timeline = new Timeline(seed);
-    scenario = Scenario.draw(timeline);
+    scenario =
+        Scenario.draw(
+            timeline, seed % (2 * FIVE_REPLICA_SEED_OFFSET) < FIVE_REPLICA_SEED_OFFSET ? 3 : 5);
     clockFaults = new ClockFaults(this);
     rebuilds = timeline.drawChance(0.3);
     // Not drawn, so that the other seeds, which include the regression seeds, keep their runs.
@@ -232,7 +238,7 @@ public final class SimulatedCluster {
   }
 
   private Result run() {
-    for (int index = 0; index < Scenario.REPLICA_COUNT; index++) {
+    for (int index = 0; index < scenario.replicaCount(); index++) {
       nodes.add(new SimulatedNode(this, "node-" + index));
     }
     for (int index = 0; index < Scenario.PARTITION_COUNT; index++) {

@@ -1,6 +1,9 @@
 package dev.surety.node.http.cluster;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import dev.surety.core.control.ObservedStatus;
+import dev.surety.core.metadata.Groups;
+import dev.surety.core.metadata.ReplicaCounts;
 import dev.surety.core.record.WireNames;
 import dev.surety.core.restore.RestorePolicy;
 import dev.surety.node.RequestRouter;
@@ -45,12 +48,23 @@ record ClusterJson(
     json.writeObjectFieldStart("archive");
     ArchiveJson.writeStatus(json, ArchiveStatus.mergeStatuses(metadata, statuses));
     json.writeEndObject();
+    var redundancy = new Redundancy(metadata);
+    json.writeNumberField("replica_count", ReplicaCounts.getCount(metadata));
+    Json.writeStrings(json, "warnings", redundancy.listWarnings());
+    Json.writeObjects(
+        json,
+        "zones",
+        redundancy.listZones(),
+        (output, zone) -> redundancy.writeZone(output, zone, statuses));
     Json.writeObjects(json, "nodes", metadata.getMembersList(), this::writeNode);
+    json.writeObjectFieldStart("metadata_group");
+    writePlacement(json, Groups.METADATA, redundancy);
+    json.writeEndObject();
     Json.writeObjects(
         json,
         "partitions",
         IntStream.range(0, metadata.getPartitionsCount()).boxed().toList(),
-        this::writePartition);
+        (output, index) -> writePartition(output, index, redundancy));
     List<ConnectedWorker> workers = listWorkers();
     Json.writeObjects(json, "workers", workers, ClusterJson::writeWorker);
     Json.writeObjects(
@@ -137,8 +151,8 @@ record ClusterJson(
     Json.writeNumber(json, "rebuild_count", status.getReachable(), status.getRebuildCount());
   }
 
-  private void writePartition(JsonGenerator json, int index) throws IOException {
-    Placement placement = metadata.getPartitions(index);
+  private void writePartition(JsonGenerator json, int index, Redundancy redundancy)
+      throws IOException {
     PartitionStatistics figures =
         statistics.partitions().getOrDefault(index, PartitionStatistics.getDefaultInstance());
     json.writeNumberField("index", index);
@@ -150,19 +164,24 @@ record ClusterJson(
         "recovery_read_count",
         statistics.partitions().containsKey(index),
         figures.getRecoveryReadCount());
+    writePlacement(json, index, redundancy);
+  }
+
+  private void writePlacement(JsonGenerator json, int group, Redundancy redundancy)
+      throws IOException {
+    Placement placement = Groups.getPlacement(metadata, group);
+    Json.writeText(json, "majority_zone", redundancy.getMajorityZone(group));
     Json.writeStrings(json, "moving_to", placement.getTargetIdsList());
     Json.writeObjects(
         json,
         "replicas",
         placement.getReplicaIdsList(),
-        (output, nodeId) -> writeReplica(output, nodeId, index));
+        (output, nodeId) -> writeReplica(output, nodeId, group));
   }
 
-  private void writeReplica(JsonGenerator json, String nodeId, int index) throws IOException {
+  private void writeReplica(JsonGenerator json, String nodeId, int group) throws IOException {
     Optional<ReplicaStatus> found =
-        getStatus(nodeId).getReplicasList().stream()
-            .filter(replica -> replica.getPartition() == index)
-            .findAny();
+        Optional.ofNullable(ObservedStatus.findReplica(getStatus(nodeId), group));
     ReplicaStatus replica = found.orElse(ReplicaStatus.getDefaultInstance());
     json.writeStringField("node", nodeId);
     json.writeBooleanField("reachable", found.isPresent());

@@ -1,11 +1,13 @@
 package dev.surety.node.http.cluster;
 
+import dev.surety.core.metadata.ReplicaCounts;
 import dev.surety.node.http.ApiBackend;
 import dev.surety.node.http.ApiContext;
 import dev.surety.node.http.ApiException;
 import dev.surety.node.http.ClusterStatistics;
 import dev.surety.node.http.Exchange;
 import dev.surety.node.http.Json;
+import dev.surety.node.http.RequestFields;
 import dev.surety.node.http.Route;
 import dev.surety.node.http.Route.Access;
 import dev.surety.protocol.ClusterMetadata;
@@ -37,6 +39,7 @@ public final class ClusterRoutes {
         Route.get("/v1/worker", Access.WORKER, this::connectWorker),
         Route.get("/v1/cluster", Access.READ, this::getCluster),
         Route.get("/v1/cluster/leaders", Access.ANY_TOKEN, this::getLeaders),
+        Route.put("/v1/cluster/replicas", Access.ADMIN, this::setReplicaCount),
         Route.post(
             MEMBER_PATH + "/drain",
             Access.ADMIN,
@@ -113,6 +116,21 @@ public final class ClusterRoutes {
             json.writeString(backend.router().getLeaderId(index));
           }
           json.writeEndArray();
+        });
+  }
+
+  private void setReplicaCount(Exchange exchange) {
+    RequestFields.readFields(
+        exchange,
+        List.of("replica_count"),
+        fields -> {
+          int replicaCount =
+              (int) fields.getLong("replica_count", ReplicaCounts.DEFAULT, ReplicaCounts.MAX);
+          exchange.sendJson(
+              api.submitCommand(
+                  exchange, MetadataCommand.newBuilder().setSetReplicaCount(replicaCount)),
+              (json, metadata) ->
+                  json.writeNumberField("replica_count", ReplicaCounts.getCount(metadata)));
         });
   }
 

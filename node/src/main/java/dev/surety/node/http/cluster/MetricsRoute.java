@@ -95,6 +95,7 @@ public final class MetricsRoute {
       registered = true;
       registerNodeMeters();
       new ArchiveMetrics(api.backend(), registry).registerMeters();
+      new RedundancyMetrics(api.backend(), registry).registerMeters();
       registry.getPrometheusRegistry().register((Collector) this::collectEffectLatency);
       for (UsageFigure figure : UsageFigure.values()) {
         registry
