@@ -9,6 +9,7 @@ import dev.surety.harness.cluster.ProcessSpec;
 import dev.surety.harness.cluster.Waits;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -22,8 +23,8 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * The part of S3 that the archive uses, on the loopback interface, with a fixed delay before each
- * request. Keys must need no XML escaping. Thread-safe.
+ * The part of S3 that the archive uses, with a fixed delay before each request. Keys must need no
+ * XML escaping. Thread-safe.
  */
 public final class MockObjectStore implements AutoCloseable {
   private static final String BUCKET_PATH = "/archive";
@@ -37,28 +38,40 @@ public final class MockObjectStore implements AutoCloseable {
   private final AtomicLong readCount = new AtomicLong();
   private final AtomicLong writtenBytes = new AtomicLong();
   private final AtomicLong readBytes = new AtomicLong();
+  private volatile boolean discardsChunks;
 
   /** The requests so far. {@code readCount} includes listings. */
   public record Usage(long putCount, long readCount, long writtenBytes, long readBytes) {}
 
+  /** Listens on a free port of the loopback interface. */
   public MockObjectStore(Path directory, Duration delay) throws IOException {
+    this(directory, delay, new InetSocketAddress(InetAddress.ofLiteral(PortRange.HOST), 0));
+  }
+
+  public MockObjectStore(Path directory, Duration delay, InetSocketAddress address)
+      throws IOException {
     this.directory = Files.createDirectories(directory);
     this.delay = delay;
     // Otherwise a reply's body waits for the acknowledgement of its headers.
     System.setProperty("sun.net.httpserver.nodelay", "true");
-    server =
-        HttpServer.create(
-            new InetSocketAddress(InetAddress.ofLiteral(PortRange.HOST), 0),
-            1024,
-            BUCKET_PATH,
-            this::handleRequest);
+    server = HttpServer.create(address, 1024, BUCKET_PATH, this::handleRequest);
     server.setExecutor(executor);
     server.start();
   }
 
   public String getUrl() {
-    return "s3://%s?endpoint=http://%s:%d"
-        .formatted(BUCKET_PATH.substring(1), PortRange.HOST, server.getAddress().getPort());
+    return formatUrl(PortRange.HOST, server.getAddress().getPort());
+  }
+
+  public static String formatUrl(String host, int port) {
+    return "s3://%s?endpoint=http://%s:%d".formatted(BUCKET_PATH.substring(1), host, port);
+  }
+
+  /**
+   * Stores the chunks of base snapshots as empty objects, so that a small disk holds a long run.
+   */
+  public void discardChunks() {
+    discardsChunks = true;
   }
 
   /** Gives a node static keys, so that it looks for no others. */
@@ -94,7 +107,12 @@ public final class MockObjectStore implements AutoCloseable {
 
   private void putObject(HttpExchange exchange, String key) throws IOException {
     Path file = directory.resolve(Long.toString(putCount.incrementAndGet()));
-    writtenBytes.addAndGet(Files.copy(exchange.getRequestBody(), file));
+    if (discardsChunks && key.matches(".*/chunks/.*/[0-9]+")) {
+      writtenBytes.addAndGet(exchange.getRequestBody().transferTo(OutputStream.nullOutputStream()));
+      Files.createFile(file);
+    } else {
+      writtenBytes.addAndGet(Files.copy(exchange.getRequestBody(), file));
+    }
     if (files.putIfAbsent(key, file) == null) {
       exchange.sendResponseHeaders(200, -1);
     } else {

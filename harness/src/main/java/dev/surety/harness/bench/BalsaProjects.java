@@ -43,17 +43,21 @@ final class BalsaProjects {
    * @param production whether the workspace processor gets the events, and not the relay
    */
   BalsaProjects(Testbed testbed, BenchOptions options, boolean production) {
+    this(testbed, options, production, RESIDENT_HOST_COUNT);
+  }
+
+  BalsaProjects(Testbed testbed, BenchOptions options, boolean production, int hostCount) {
     this.production = production;
     this.testbed = testbed;
     rewritesStates = options.stateChange == BenchOptions.StateChange.WHOLE;
     eventsPerSecond = options.getBalsaRate();
     String prefix = testbed.getStreamPrefix("project");
-    int residentCount = options.getStreamCount(RESIDENT_HOST_COUNT);
+    int residentCount = options.getStreamCount(hostCount);
     residentStreams = StreamSet.createUniform(prefix, residentCount);
     allStreams = StreamSet.createZipf(prefix, Math.max(residentCount, BalsaWorkload.STREAM_COUNT));
   }
 
-  /** Returns the busiest 50,000 streams, from the busiest down. */
+  /** Returns the streams with a host, from the busiest down. */
   StreamSet getResidentStreams() {
     return residentStreams;
   }

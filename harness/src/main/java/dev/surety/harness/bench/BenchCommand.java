@@ -28,7 +28,13 @@ import picocli.CommandLine.Spec;
     name = "bench",
     showDefaultValues = true,
     sortOptions = false,
-    subcommands = {ScaleCommand.class, ScaleMergeCommand.class},
+    subcommands = {
+      ScaleCommand.class,
+      ScaleMergeCommand.class,
+      ZonePlanCommand.class,
+      ZoneRoleCommand.class,
+      ZoneMergeCommand.class
+    },
     description = {
       "Run a benchmark on real processes, then check every promise.",
       "The last line of the output is the report. The exit status is 1 after a violation."
@@ -70,6 +76,10 @@ public final class BenchCommand implements Callable<Integer> {
     validateOptions(scenario);
     options.tls |= scenario.name().equals(ResumeScenarios.PRODUCTION_NAME);
     options.archive |= scenario.name().equals(RestoreScenario.NAME);
+    if (scenario.name().equals(ResidentDeployScenario.NAME)
+        && !command.commandLine().getParseResult().hasMatchedOption("--nodes")) {
+      options.nodeCount = ResidentDeployScenario.NODE_COUNT;
+    }
     CoreLayout cores = chooseCores();
 
     PrintWriter out = command.commandLine().getOut();
@@ -152,6 +162,9 @@ public final class BenchCommand implements Callable<Integer> {
     if (!options.getSdk().equals(Sdk.JAVA) && !scenario.name().contains("deploy")) {
       throw new IllegalArgumentException(
           "--sdk: expected a scenario with deploy in its name, actual " + scenario.name());
+    }
+    if (scenario.name().equals(ZoneLossScenario.NAME)) {
+      ZoneLossScenario.rejectUnusedOptions(command.commandLine().getParseResult());
     }
     if (options.neighbors != null && !scenario.name().equals(NoisyNeighborScenario.NAME)) {
       throw new IllegalArgumentException(

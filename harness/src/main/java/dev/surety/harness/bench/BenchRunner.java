@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs measurements, each on a fresh or the existing cluster, and the checker after each. */
 final class BenchRunner {
-  private static final Duration STORE_DELAY = Duration.ofMillis(50);
+  static final Duration STORE_DELAY = Duration.ofMillis(50);
 
   private final BenchOptions options;
   private final @Nullable Installation installation;
@@ -64,6 +64,14 @@ final class BenchRunner {
 
   BenchOptions getOptions() {
     return options;
+  }
+
+  CoreLayout getCores() {
+    return cores;
+  }
+
+  Progress getProgress() {
+    return progress;
   }
 
   /** Waits until fresh nodes have built their start-up cache, if their release does that. */

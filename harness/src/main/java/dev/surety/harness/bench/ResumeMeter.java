@@ -52,6 +52,7 @@ final class ResumeMeter {
   private final BalsaProjects projects;
   private final int backlogCount;
   private final TrackedRun background;
+  private Duration probeDuration = Duration.ZERO;
 
   /** Activates the hosts, leaves {@code backlogCount} obligations open, and starts the workload. */
   ResumeMeter(Testbed testbed, BenchOptions options, BalsaProjects projects, int backlogCount) {
@@ -79,6 +80,14 @@ final class ResumeMeter {
     runStorm(new Deploy(testbed, options, includesNodes), RESUME_TIMEOUT, _ -> false, report);
     Latencies.measureFromSend(control.getRun(), control::getEffectMicros)
         .writeTo(report, "burst_without_kill");
+  }
+
+  /** The storm without an earlier burst, and with its events spread over {@code duration}. */
+  void measurePacedStorm(Duration duration, ObjectNode report) {
+    Waits.sleep(STEADY_STATE_DELAY);
+    refillBacklog(report);
+    probeDuration = duration;
+    runStorm(new Deploy(testbed, options, false), REDELIVERY_TIMEOUT, _ -> false, report);
   }
 
   /** The storm without an earlier burst, and with events in their handlers at the kill. */
@@ -129,7 +138,11 @@ final class ResumeMeter {
     try (usage) {
       var cpu = new CpuMeter(testbed);
       killMicros = deploy.sendKill();
-      storm = testbed.startBurst(probes, streamCount);
+      storm =
+          probeDuration.isZero()
+              ? testbed.startBurst(probes, streamCount)
+              : testbed.startRun(
+                  probes, 1000.0 * streamCount / probeDuration.toMillis(), probeDuration);
       deploy.startProcesses(timeline);
       testbed.waitForEffects(storm, timeout);
       cpu.writeTo(timeline);

@@ -12,7 +12,7 @@ public final class RunDirectory implements AutoCloseable {
   private final Path path;
   private final boolean keepData;
   private final Progress progress;
-  private @Nullable LocalCluster cluster;
+  private @Nullable Runnable closeAction;
   private boolean keepLogs = true;
   private boolean closed;
 
@@ -29,7 +29,12 @@ public final class RunDirectory implements AutoCloseable {
 
   /** Makes {@link #close} stop the cluster before it deletes the cluster's files. */
   public synchronized void setCluster(LocalCluster runningCluster) {
-    cluster = runningCluster;
+    setCloseAction(runningCluster::close);
+  }
+
+  /** The same for processes that {@code stopProcesses} ends. */
+  synchronized void setCloseAction(Runnable stopProcesses) {
+    closeAction = stopProcesses;
   }
 
   /** Marks the run as successful. */
@@ -43,12 +48,12 @@ public final class RunDirectory implements AutoCloseable {
       return;
     }
     closed = true;
-    if (cluster != null) {
-      cluster.close();
+    if (closeAction != null) {
+      closeAction.run();
     }
     if (keepData) {
       progress.printLine("The data and the logs are in %s", path);
-    } else if (keepLogs && cluster != null) {
+    } else if (keepLogs && closeAction != null && Files.isDirectory(path.resolve("logs"))) {
       deleteAllButLogs();
     } else {
       Directories.deleteRecursively(path);

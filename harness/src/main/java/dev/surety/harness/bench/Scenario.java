@@ -143,6 +143,14 @@ record Scenario(String name, Control control, Body body, List<Figure> figures) {
             new Figure("recovery_ms", 120_000, 30_000),
             new Figure("lost_window_ms", 2000, 1000),
             new Figure("manual_count", 0, 0)),
+        new Scenario(
+            ZoneLossScenario.NAME, Control.FULL, ZoneLossScenario::run, ZoneLossScenario.FIGURES),
+        create(
+            ResidentDeployScenario.NAME,
+            Control.FULL,
+            ResidentDeployScenario::run,
+            new Figure("resume_p99_ms", 20_000, 12_000),
+            new Figure("refused_append_count", 0, 0)),
         create(LoadCurveScenario.NAME, Control.NONE, LoadCurveScenario::run),
         create(
             "soak",

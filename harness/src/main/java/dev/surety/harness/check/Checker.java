@@ -73,7 +73,13 @@ public final class Checker {
       CheckOptions options,
       Findings findings)
       throws IOException {
-    return check(client::getJson, sendLog, new RemoteProviders(mocks), options, findings);
+    return check(client::getJson, sendLog, createProviders(mocks, _ -> {}), options, findings);
+  }
+
+  /** {@code listener} gets each entry of the log that the checker reads. */
+  public static Providers createProviders(
+      MockProviders mocks, Consumer<ProviderLogEntry> listener) {
+    return new RemoteProviders(mocks, listener);
   }
 
   /** {@code api} returns the JSON reply to a GET of a stream's path. */
@@ -177,7 +183,8 @@ public final class Checker {
     }
   }
 
-  private record RemoteProviders(MockProviders mocks) implements Providers {
+  private record RemoteProviders(MockProviders mocks, Consumer<ProviderLogEntry> listener)
+      implements Providers {
     @Override
     public Map<String, Double> getLimits() throws IOException {
       Map<String, Double> limits = new HashMap<>();
@@ -202,7 +209,7 @@ public final class Checker {
           && mocks.getStatuses().stream().anyMatch(status -> status.pendingCommitCount() > 0)) {
         Waits.sleep(Duration.ofMillis(100));
       }
-      mocks.readLog(0, consumer);
+      mocks.readLog(0, listener.andThen(consumer));
     }
   }
 }

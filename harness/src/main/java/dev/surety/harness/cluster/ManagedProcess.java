@@ -190,7 +190,7 @@ public final class ManagedProcess {
   }
 
   /** Refuses every later start, so that no child outlives a shutdown that races with a restart. */
-  synchronized void forbidStart() {
+  public synchronized void forbidStart() {
     closed = true;
   }
 

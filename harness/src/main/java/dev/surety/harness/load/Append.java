@@ -7,6 +7,9 @@ final class Append {
   final LoadEvent event;
   int failureCount;
 
+  /** When it was last submitted to a node. */
+  long submittedNanos;
+
   Append(LoadRun run, int index) {
     this.run = run;
     this.index = index;

@@ -11,6 +11,7 @@ import java.util.concurrent.TimeUnit;
 final class AppendSender implements EventSender {
   private static final long MIN_BACKOFF_MS = 20;
   private static final long MAX_BACKOFF_MS = 320;
+  private static final long REROUTE_INTERVAL_MS = 250;
 
   private final EventLoop eventLoop;
   private final LeaderRouter router;
@@ -35,6 +36,23 @@ final class AppendSender implements EventSender {
             submitAppend(new Append(run, index));
           }
         });
+  }
+
+  void followLeaders() {
+    eventLoop.scheduleWithFixedDelay(
+        this::rerouteAppends, REROUTE_INTERVAL_MS, REROUTE_INTERVAL_MS, TimeUnit.MILLISECONDS);
+  }
+
+  private void rerouteAppends() {
+    for (ConnectionPool pool : pools) {
+      for (Append append :
+          pool.removeOverdue(
+              it -> !pool.equals(pools.get(router.getNodeIndex(it.event.stream()))))) {
+        append.run.recordRefusal("another leader");
+        append.failureCount = 0;
+        submitAppend(append);
+      }
+    }
   }
 
   /** Starts at the partition's leader, and moves one node further with each failure. */

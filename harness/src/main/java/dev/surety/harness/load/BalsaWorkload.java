@@ -8,7 +8,8 @@ import java.util.random.RandomGenerator;
  * <p>An event without an effect goes to the relay processor. A relay event that is large enough
  * also replaces its host's state.
  */
-public record BalsaWorkload(long seed, StreamSet streams, Route route) implements Workload {
+public record BalsaWorkload(long seed, StreamSet streams, Route route, int maxEventBytes)
+    implements Workload {
   public static final int STREAM_COUNT = 60_000;
   public static final double EVENTS_PER_SECOND = 417;
 
@@ -42,6 +43,15 @@ public record BalsaWorkload(long seed, StreamSet streams, Route route) implement
     }
   }
 
+  public BalsaWorkload(long seed, StreamSet streams, Route route) {
+    this(seed, streams, route, MAX_EVENT_BYTES);
+  }
+
+  /** Every event has 256 bytes and goes to the relay, so none replaces a state. */
+  public static BalsaWorkload createSmall(long seed, StreamSet streams) {
+    return new BalsaWorkload(seed, streams, Route.RELAY, MIN_EVENT_BYTES);
+  }
+
   /** Uses 60,000 streams whose names start with {@code streamPrefix}. */
   public static BalsaWorkload create(long seed, String streamPrefix, Route route) {
     return new BalsaWorkload(seed, StreamSet.createZipf(streamPrefix, STREAM_COUNT), route);
@@ -51,7 +61,7 @@ public record BalsaWorkload(long seed, StreamSet streams, Route route) implement
   public LoadEvent createEvent(int index) {
     RandomGenerator random = EventData.createRandom(seed, index);
     String stream = streams.sampleName(random);
-    int sizeBytes = random.nextInt(MIN_EVENT_BYTES, MAX_EVENT_BYTES + 1);
+    int sizeBytes = random.nextInt(MIN_EVENT_BYTES, maxEventBytes + 1);
     if (random.nextBoolean()) {
       return createRelayEvent(stream, EventData.NO_EFFECTS, sizeBytes, random);
     }

@@ -26,10 +26,12 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +41,7 @@ import org.jspecify.annotations.Nullable;
 final class ConnectionPool {
   private static final ObjectMapper JSON = new ObjectMapper();
   private static final long REQUEST_TIMEOUT_NANOS = 10_000_000_000L;
+  private static final long OVERDUE_NANOS = 1_000_000_000L;
   private static final long AVOID_NANOS = 100_000_000L;
   private static final int CONNECT_TIMEOUT_MS = 3000;
 
@@ -100,8 +103,26 @@ final class ConnectionPool {
   }
 
   void submit(Append append) {
+    append.submittedNanos = System.nanoTime();
     waitingAppends.add(append);
     dispatchAppends();
+  }
+
+  /** Abandons and returns the appends that have waited for a second and match {@code filter}. */
+  List<Append> removeOverdue(Predicate<Append> filter) {
+    long nowNanos = System.nanoTime();
+    Predicate<Append> isSelected =
+        append -> nowNanos - append.submittedNanos > OVERDUE_NANOS && filter.test(append);
+    List<Append> removed = new ArrayList<>();
+    waitingAppends.removeIf(append -> isSelected.test(append) && removed.add(append));
+    for (Connection connection : List.copyOf(connections)) {
+      if (connection.append != null && isSelected.test(connection.append)) {
+        removed.add(connection.append);
+        connection.append = null;
+        connection.channel.close();
+      }
+    }
+    return removed;
   }
 
   /** Closes each connection whose request is older than the request timeout. */

@@ -31,7 +31,7 @@ public final class LoadGenerator implements AutoCloseable {
   private final String idPrefix = HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextInt());
   private final LeaderRouter router;
   private final EventLoopGroup eventLoops;
-  private final List<EventSender> senders = new ArrayList<>();
+  private final List<AppendSender> senders = new ArrayList<>();
   private final List<LoadRun> runs = new CopyOnWriteArrayList<>();
 
   /** Uses one thread, which is enough for several thousand events a second. */
@@ -48,6 +48,14 @@ public final class LoadGenerator implements AutoCloseable {
     for (int index = 0; index < threadCount; index++) {
       senders.add(new AppendSender(eventLoops.next(), client, router, connectionCount));
     }
+  }
+
+  /**
+   * Repeats an append at its leader once it has waited for a second at another node, as the Java
+   * client does. Otherwise a silent node holds it for 10 s or more.
+   */
+  public void followLeaders() {
+    senders.forEach(AppendSender::followLeaders);
   }
 
   /** Sends evenly spaced events for the duration, or until {@link LoadRun#stop}. */
@@ -72,7 +80,10 @@ public final class LoadGenerator implements AutoCloseable {
   }
 
   private synchronized LoadRun startRun(
-      Workload workload, double eventsPerSecond, int eventCount, List<EventSender> runSenders) {
+      Workload workload,
+      double eventsPerSecond,
+      int eventCount,
+      List<? extends EventSender> runSenders) {
     var run = new LoadRun(idPrefix + "." + runs.size(), workload, eventsPerSecond, eventCount);
     runs.add(run);
     Thread.ofPlatform().name("load-pacer").daemon().start(() -> paceRun(run, runSenders));
@@ -96,7 +107,7 @@ public final class LoadGenerator implements AutoCloseable {
     return Math.toIntExact(Math.round(eventsPerSecond * duration.toMillis() / 1000));
   }
 
-  private static void paceRun(LoadRun run, List<EventSender> senders) {
+  private static void paceRun(LoadRun run, List<? extends EventSender> senders) {
     int senderIndex = 0;
     while (run.hasUnsentEvents()) {
       int firstIndex = run.getSentCount();

@@ -36,6 +36,15 @@ public final class RelayWorkload {
     };
   }
 
+  /** Event i gives stream i a state of {@code stateBytes}, and has no effect. */
+  public static Workload createStates(long seed, StreamSet streams, int stateBytes) {
+    return index -> {
+      RandomGenerator random = EventData.createRandom(seed, index);
+      String fields = EventData.NO_EFFECTS + "," + EventData.formatState(random, stateBytes);
+      return createEvent(streams.getName(index), fields, random);
+    };
+  }
+
   /** Each event has one effect, with a payload of 1 MB and a target of its own. */
   public static Workload createLarge(long seed, StreamSet streams, String provider) {
     return index -> {

@@ -25,8 +25,22 @@ public final class StreamSet {
 
   /** Zipf with exponent 1: the stream with index i has a weight of 1 / (i + 1). */
   public static StreamSet createZipf(String prefix, int count) {
+    return createZipf(prefix, count, 1);
+  }
+
+  /**
+   * The same, but the busiest streams have equal weights, so that none exceeds {@code maxShare}.
+   */
+  public static StreamSet createZipf(String prefix, int count, double maxShare) {
     var weights = new double[count];
     Arrays.setAll(weights, index -> 1.0 / (index + 1));
+    double uncappedSum = Arrays.stream(weights).sum();
+    int cappedCount = 0;
+    while (cappedCount < count - 1
+        && weights[cappedCount] > maxShare * (uncappedSum + cappedCount * weights[cappedCount])) {
+      uncappedSum -= weights[cappedCount++];
+    }
+    Arrays.fill(weights, 0, cappedCount, weights[cappedCount]);
     Arrays.parallelPrefix(weights, Double::sum);
     return new StreamSet(prefix, count, weights);
   }

@@ -49,11 +49,21 @@ public final class MockProvidersCommand implements Callable<Integer> {
       description = "Requests per second that the instant mock allows. 0 is no limit.")
   int instantRequestsPerSecond;
 
+  @Option(
+      names = "--limit-multiple",
+      paramLabel = "N",
+      description = "Multiplies the rate limits of the four Balsa mocks and chat-no-deadline.")
+  int limitMultiple = 1;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     if (instantRequestsPerSecond < 0) {
       throw new IllegalArgumentException(
           "--instant-limit: expected at least 0, actual " + instantRequestsPerSecond);
+    }
+    if (limitMultiple < 1) {
+      throw new IllegalArgumentException(
+          "--limit-multiple: expected at least 1, actual " + limitMultiple);
     }
     // The groups of the JDK's TLS, whichever library serves it. Must precede that library's start.
     System.setProperty("jdk.tls.namedGroups", "x25519,secp256r1,secp384r1,secp521r1");
@@ -77,9 +87,10 @@ public final class MockProvidersCommand implements Callable<Integer> {
         (name, behavior) ->
             contexts.create(
                 name,
-                name.equals(StandardMocks.INSTANT)
-                    ? behavior.withRequestsPerSecond(instantRequestsPerSecond)
-                    : behavior);
+                behavior.withRequestsPerSecond(
+                    name.equals(StandardMocks.INSTANT)
+                        ? instantRequestsPerSecond
+                        : limitMultiple * behavior.requestsPerSecond()));
     List<ProviderMock> mocks = new ArrayList<>(StandardMocks.createAll(limitedContexts));
     if (vendor) {
       mocks.addAll(VendorMocks.createAll(contexts));
