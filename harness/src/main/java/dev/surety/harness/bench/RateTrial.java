@@ -38,6 +38,9 @@ record RateTrial(
   /** Keeps a short trial from hiding a deficit in the allowance above. */
   private static final double MAX_FINAL_BACKLOG_SHARE = 0.04;
 
+  /** Half of the interval between uploads, and one upload. */
+  private static final double ARCHIVE_DELAY_SECONDS = 0.12;
+
   static RateTrial runTrial(Testbed testbed, StreamSet streams, double rate, Duration duration) {
     return runTrial(testbed, streams, rate, duration, null);
   }
@@ -76,7 +79,9 @@ record RateTrial(
             .printLine("  the backlog is %.2f s of load", backlogSeconds.getLast());
       }
     }
-    boolean sustained = isSustained(backlogSeconds, duration.toSeconds());
+    boolean hasArchive = testbed.getClient().getJson("/v1/archive").hasNonNull("exact_from");
+    boolean sustained =
+        isSustained(backlogSeconds, duration.toSeconds(), hasArchive ? ARCHIVE_DELAY_SECONDS : 0);
     double completedPerSecond =
         rate * Math.max(0, 1 - backlogSeconds.getLast() / backlogSeconds.size());
     if (!sustained) {
@@ -107,14 +112,23 @@ record RateTrial(
         rate, sustained, completedPerSecond, run.getSentCount(), clusterCpuSeconds, report);
   }
 
-  /** The trial ran to its end, and the median backlog of its last tenth is small. */
   static boolean isSustained(List<Double> backlogSeconds, long expectedSampleCount) {
+    return isSustained(backlogSeconds, expectedSampleCount, 0);
+  }
+
+  /**
+   * The trial ran to its end, and the median backlog of its last tenth is small.
+   *
+   * @param delaySeconds what each event waits at any load. It raises only a short trial's limit
+   */
+  static boolean isSustained(
+      List<Double> backlogSeconds, long expectedSampleCount, double delaySeconds) {
     int sampleCount = backlogSeconds.size();
     int windowSize = Math.min(sampleCount, Math.max(3, sampleCount / 10));
     List<Double> window =
         backlogSeconds.subList(sampleCount - windowSize, sampleCount).stream().sorted().toList();
     double limitSeconds =
-        Math.min(MAX_FINAL_BACKLOG_SECONDS, MAX_FINAL_BACKLOG_SHARE * sampleCount);
+        Math.min(MAX_FINAL_BACKLOG_SECONDS, delaySeconds + MAX_FINAL_BACKLOG_SHARE * sampleCount);
     return sampleCount == expectedSampleCount
         && Collections.max(backlogSeconds) < ABORT_BACKLOG_SECONDS
         && window.get(windowSize / 2) <= limitSeconds;

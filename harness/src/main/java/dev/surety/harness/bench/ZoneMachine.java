@@ -87,7 +87,10 @@ final class ZoneMachine {
     part.writeFile(command.outputDirectory);
   }
 
-  /** A stopped node's own timer kills it. Its ports would then refuse connections, unlike a lost machine's. */
+  /**
+   * A stopped node's own timer kills it. Its ports would then refuse connections, unlike a lost
+   * machine's.
+   */
   private void staySilent(ManagedProcess node) throws IOException {
     node.waitForExit(FOREVER);
     var address = InetAddress.getByName(ZonePlan.getListenHost(plan.nodeHosts().get(nodeIndex)));
