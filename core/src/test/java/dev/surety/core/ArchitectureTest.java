@@ -44,6 +44,7 @@ class ArchitectureTest {
             "..core.replay",
             "..core.rerun",
             "..core.restore",
+            "..core.retention",
             "..core.state",
             "..core.stream")
         .should()

@@ -23,6 +23,8 @@ public enum Rule {
   MAX_EVENT_IDS(3),
   /** A processor can send an event to another stream. */
   SENT_EVENTS(3),
+  /** Retention rules delete settled history. */
+  RETENTION(3),
   /** A large payload is stored apart from its record. */
   SEPARATE_PAYLOADS(2),
 

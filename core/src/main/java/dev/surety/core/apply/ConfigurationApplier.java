@@ -6,11 +6,13 @@ import dev.surety.core.erasure.ErasureApplier;
 import dev.surety.core.obligation.BarrierApplier;
 import dev.surety.core.obligation.ObligationIndexes;
 import dev.surety.core.obligation.WithheldIndex;
+import dev.surety.core.processor.TrimmedHistory;
 import dev.surety.core.processor.UpgradeBuilds;
 import dev.surety.core.replay.Builds;
 import dev.surety.core.replay.ForgottenVersions;
 import dev.surety.core.replay.RecoveredProviders;
 import dev.surety.core.restore.RestorePolicy;
+import dev.surety.core.retention.TrimApplier;
 import dev.surety.core.state.CommandResult;
 import dev.surety.core.state.DeploymentRules;
 import dev.surety.core.state.HeadUpdater;
@@ -51,6 +53,7 @@ public final class ConfigurationApplier {
       return CommandResult.STALE;
     }
     BarrierApplier.applyConfiguration(state, configuration, nowMs);
+    TrimApplier.applyConfiguration(state, configuration);
     Deployments deployments =
         DeploymentRules.applyDefinitions(
             state.getDeployments(),
@@ -177,6 +180,7 @@ public final class ConfigurationApplier {
     for (String name : command.getStreamsList()) {
       var stream = new StreamWriter(state, name, observer, nowMs);
       stream.refreshCheckpoints();
+      TrimmedHistory.clearObsoleteParks(stream);
       stream.finish();
     }
     PartitionHeader.Builder header =

@@ -19,6 +19,8 @@ import dev.surety.core.processor.UpgradeBuilds;
 import dev.surety.core.replay.Builds;
 import dev.surety.core.replay.CredentialHistory;
 import dev.surety.core.rerun.RerunApplier;
+import dev.surety.core.retention.OutcomeTrims;
+import dev.surety.core.retention.TrimApplier;
 import dev.surety.core.state.CommandResult;
 import dev.surety.core.state.PartitionState;
 import dev.surety.core.state.StateObserver;
@@ -234,6 +236,10 @@ public final class StateMachine {
       case ERASE -> ErasureApplier.applyErase(stream, command.getErase());
       case ADVANCE_PURGE -> new PurgeApplier(state, nowMs).applyStep();
       case ERASED -> CommandResult.ERASED;
+      case TRIM_STREAMS -> new TrimApplier(state, stream.now).applyTrim(command.getTrimStreams());
+      case SCHEDULE_TRIMS ->
+          new TrimApplier(state, stream.now).applyPass(command.getScheduleTrims());
+      case TRIM_OUTCOMES -> OutcomeTrims.applyTrim(state);
       case COMMAND_NOT_SET -> throw EntryVersions.createUnknownCommandError();
     };
   }

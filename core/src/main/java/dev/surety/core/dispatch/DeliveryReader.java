@@ -61,12 +61,14 @@ final class DeliveryReader {
    */
   static boolean searchStartOffset(
       PartitionState state, StreamKeys keys, Checkpoint checkpoint, Host host) {
-    host.startSearchOffset = Math.min(host.startSearchOffset, checkpoint.getStartOffset());
+    long firstOffset = state.log.getFirstOffset(keys);
+    host.startSearchOffset =
+        Math.max(firstOffset, Math.min(host.startSearchOffset, checkpoint.getStartOffset()));
     if (!state.isStartUpperBound(keys, checkpoint.getProcessorId())) {
       return true;
     }
     long readBytes = 0;
-    for (int count = 0; host.startSearchOffset > 0; count++) {
+    for (int count = 0; host.startSearchOffset > firstOffset; count++) {
       if (count == MAX_RECORD_COUNT || readBytes >= MAX_READ_BYTES) {
         return false;
       }

@@ -3,6 +3,7 @@ package dev.surety.core.dispatch;
 import dev.surety.core.processor.Build;
 import dev.surety.core.processor.Failures;
 import dev.surety.core.processor.StateRebuilds;
+import dev.surety.core.processor.TrimmedHistory;
 import dev.surety.core.state.PartitionState;
 import dev.surety.core.state.StreamKeys;
 import dev.surety.protocol.Checkpoint;
@@ -123,6 +124,17 @@ final class HostPlanner {
   }
 
   private Plan planBuild(Build build) {
+    if (TrimmedHistory.preventsDelivery(state, keys, checkpoint)) {
+      return planPark(build, FailureReason.FAILURE_REASON_HISTORY_TRIMMED);
+    }
+    Plan plan = planWithHistory(build);
+    return plan.step() == Step.REBUILD
+            && TrimmedHistory.preventsRebuild(state, keys, checkpoint.getProcessorId())
+        ? planPark(build, FailureReason.FAILURE_REASON_HISTORY_TRIMMED)
+        : plan;
+  }
+
+  private Plan planWithHistory(Build build) {
     if (checkpoint.getRebuildRequired()
         || (StateRebuilds.isUnfinished(checkpoint) && !canContinueRebuild(build))) {
       return planRestart(build);

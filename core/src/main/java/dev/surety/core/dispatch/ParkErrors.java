@@ -51,6 +51,16 @@ final class ParkErrors {
               + " have dropped what other code had stored. Retry to rebuild it with"
               + " the running code, which can mark an effect as done without causing it. Or skip the"
               + " rebuild to keep the state, which can repeat an effect. The event runs in both cases";
+      case FAILURE_REASON_HISTORY_TRIMMED ->
+          ("The processor needs the records before offset %d, which the retention has deleted. Skip to"
+                  + " build its state from the remaining ones. %s")
+              .formatted(
+                  state.log.getFirstOffset(keys),
+                  StateRebuilds.isOnlyRequested(checkpoint)
+                      ? "Or retry to cancel the rebuild and keep the state"
+                      : state.needsRebuild(checkpoint)
+                          ? "To keep the state, roll back, or deploy code that declares MIGRATE"
+                          : "Or remove the processor");
       case FAILURE_REASON_REGISTRATION_UNKNOWN -> RegistrationBounds.UNDECIDED_EVENT_ERROR;
       case FAILURE_REASON_RERUN_UNSUPPORTED ->
           Failures.RERUN_UNSUPPORTED_PREFIX + ". Upgrade the workers";

@@ -43,7 +43,7 @@ final class ProcessorLag {
     }
     // The events that a rebuild replays were processed before.
     long offset = Math.max(checkpoint.getCursor(), checkpoint.getRebuildUntilOffset());
-    return offset < checkpoint.getPendingEnd()
+    return offset < checkpoint.getPendingEnd() && !context.state().log.isTrimmed(keys, offset)
         ? Math.max(0, context.getWallMs() - context.state().log.getRecord(keys, offset).getTimeMs())
         : 0;
   }

@@ -6,6 +6,7 @@ import dev.surety.core.state.PartitionState;
 import dev.surety.core.state.StreamKeys;
 import dev.surety.core.state.StreamWriter;
 import dev.surety.core.state.Table;
+import dev.surety.core.state.TrimSchedule;
 import dev.surety.core.store.Key;
 import dev.surety.protocol.Checkpoint;
 import dev.surety.protocol.EraseRequest;
@@ -114,6 +115,7 @@ public final class ErasureApplier {
           .setNextOffset(head.getFirstOffset())
           .setEndOffset(head.getNextOffset());
       erasure.setRecordCount(pending.getEndOffset() - pending.getNextOffset());
+      TrimSchedule.unscheduleStream(state, keys);
       state.getErasures().deleteHead(keys);
     }
     long number = state.getErasures().addErasure(erasure.setEntryIndex(state.getEntryIndex()));

@@ -13,6 +13,7 @@ import dev.surety.core.state.StateObserver;
 import dev.surety.core.state.StreamKeys;
 import dev.surety.core.state.StreamWriter;
 import dev.surety.core.state.Table;
+import dev.surety.core.state.TrimSchedule;
 import dev.surety.core.store.Key;
 import dev.surety.protocol.Erasure;
 import dev.surety.protocol.ErasureProgress;
@@ -153,7 +154,7 @@ public final class PurgeApplier {
   /** One pass serves all streams that were deleted before it. */
   private void clearOutcomes(long chunkNumber) {
     OutcomeLog log = state.getOutcomeLog();
-    long number = chunkNumber;
+    long number = Math.max(chunkNumber, log.getFirstChunkNumber());
     long lastNumber = log.getOutcomeCount() / OutcomeLog.CHUNK_SIZE;
     for (int count = 0; count < CHUNK_COUNT && number <= lastNumber; count++) {
       log.clearStreams(number++, erasures::isErased);
@@ -168,6 +169,11 @@ public final class PurgeApplier {
 
   /** Moves each pass that has stopped at an erased stream back to the start of that hash. */
   private void clearCursors() {
+    if (state.getRetention().hasPass()) {
+      TrimSchedule.changeState(
+          state,
+          next -> next.getPassBuilder().setNextKey(removeErasedName(next.getPass().getNextKey())));
+    }
     PartitionHeader.Builder header = state.getHeader().toBuilder();
     if (header.hasBackfill()) {
       header.getBackfillBuilder().setNextKey(removeErasedName(header.getBackfill().getNextKey()));

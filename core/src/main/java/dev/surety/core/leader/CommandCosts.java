@@ -33,10 +33,16 @@ public final class CommandCosts {
       case COMMIT -> nameBytes * countKeys(command.getCommit());
       case RESET_STATE -> nameBytes * command.getResetState().getSpilledKeysCount();
       case MERGE_STATE -> nameBytes * StateChunks.CHUNK_CHANGE_COUNT;
-      case REVIEW_OBLIGATION ->
-          getSize(state.log.findStoredRecord(keys, command.getReviewObligation().getOffset()));
-      case OPERATOR ->
-          getSize(state.log.findRecord(keys, getObligationOffset(command.getOperator())));
+      case REVIEW_OBLIGATION -> {
+        long offset = command.getReviewObligation().getOffset();
+        yield state.log.isTrimmed(keys, offset)
+            ? 0
+            : getSize(state.log.findStoredRecord(keys, offset));
+      }
+      case OPERATOR -> {
+        long offset = getObligationOffset(command.getOperator());
+        yield state.log.isTrimmed(keys, offset) ? 0 : getSize(state.log.findRecord(keys, offset));
+      }
       default -> 0;
     };
   }

@@ -148,6 +148,7 @@ public final class MetadataRules {
       case DISABLE_ARCHIVE -> ArchiveRules.disableArchive(next);
       case ADVANCE_ARCHIVE -> ArchiveRules.advanceArchive(next, command.getAdvanceArchive());
       case CONFIRM_RESTORE -> ArchiveRules.confirmRestore(next, command.getConfirmRestore());
+      case SET_RETENTION_RULE, REMOVE_RETENTION_PREFIX -> RetentionRules.changeRules(next, command);
       case ADOPT_RESTORED_METADATA, COMMAND_NOT_SET ->
           throw new InvalidInputException("The metadata command is empty");
     }

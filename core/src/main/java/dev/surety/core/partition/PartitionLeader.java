@@ -16,6 +16,7 @@ import dev.surety.core.query.RequestHandler;
 import dev.surety.core.reconcile.CleanupRunner;
 import dev.surety.core.reconcile.EvidenceOutbox;
 import dev.surety.core.reconcile.Reconciler;
+import dev.surety.core.retention.TrimRunner;
 import dev.surety.core.state.StateObserver;
 import dev.surety.protocol.OpenObligation;
 import dev.surety.protocol.ResourceBudget;
@@ -35,6 +36,7 @@ final class PartitionLeader implements StateObserver {
   private final CleanupRunner cleanups;
   private final BackfillRunner backfill;
   private final PurgeRunner purge;
+  private final TrimRunner trims;
   private final UnconfirmedTimers unconfirmedTimers;
 
   /** The lowest difference between wall and monotonic time since the last step forward. */
@@ -47,9 +49,10 @@ final class PartitionLeader implements StateObserver {
     cleanups = new CleanupRunner(context);
     unconfirmedTimers = new UnconfirmedTimers(context);
     appends = new AppendAdmission(context);
+    trims = new TrimRunner(context);
     requests =
         new RequestHandler(
-            context, log, dispatcher, reconciler, cleanups, unconfirmedTimers, appends);
+            context, log, dispatcher, reconciler, cleanups, unconfirmedTimers, trims, appends);
     timers = new TimerRunner(context);
     backfill = new BackfillRunner(context);
     purge = new PurgeRunner(context);
@@ -73,6 +76,7 @@ final class PartitionLeader implements StateObserver {
     }
     long nextMs = Math.min(reconciler.getFinder().runPending(nowMs), timers.fireDueTimers(nowMs));
     backfill.advanceBackfill();
+    trims.proposeCommands();
     unconfirmedTimers.followRecoveries();
     boolean unfinished = reconciler.reconcileLanes();
     context.batcher().proposeBatches();

@@ -48,6 +48,7 @@ public final class CheckpointApplier {
         || commit.getNewCursor() > stream.getAbsenceOffset(checkpoint.getProcessorId())) {
       return CommandResult.STALE;
     }
+    stream.state.log.requireRetained(stream.keys, checkpoint.getCursor());
     boolean isKeyScan = SupersedeKeyScan.isActive(checkpoint);
     long previousOffset = checkpoint.getCursor() - 1;
     for (EventOutput output : commit.getOutputsList()) {
@@ -159,7 +160,10 @@ public final class CheckpointApplier {
     if (followsPolicy && source.hasProcessorParked()) {
       // It descends from the failed event. Its own count stays stored, because its id includes it.
       long eventOffset = source.getProcessorParked().getEventOffset();
-      StreamRecord event = stream.state.log.findStoredRecord(stream.keys, eventOffset);
+      StreamRecord event =
+          stream.state.log.isTrimmed(stream.keys, eventOffset)
+              ? StreamRecord.getDefaultInstance() // It may predate every recovery.
+              : stream.state.log.findStoredRecord(stream.keys, eventOffset);
       if (event != null && event.getRecoveryCount() < source.getRecoveryCount()) {
         source = source.toBuilder().setRecoveryCount(event.getRecoveryCount()).build();
       }

@@ -90,6 +90,8 @@ public final class FailureApplier {
           checkpoint.getRebuildRequired()
               ? checkpoint.getRebuildingBuildId() == command.getBuildId()
               : !StateRebuilds.isUnfinished(checkpoint);
+      case FAILURE_REASON_HISTORY_TRIMMED ->
+          !TrimmedHistory.isRequired(stream.state, stream.keys, checkpoint);
       case FAILURE_REASON_REGISTRATION_UNKNOWN ->
           !RegistrationBounds.isCursorUndecided(stream.state, stream.keys, checkpoint);
       default -> false;

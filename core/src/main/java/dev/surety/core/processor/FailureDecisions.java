@@ -45,6 +45,10 @@ public final class FailureDecisions {
           FAILURE_REASON_UNFINISHED_REBUILD,
           FAILURE_REASON_STATE_REBUILT ->
           findRebuildRefusal(processor, checkpoint, skips);
+      case FAILURE_REASON_HISTORY_TRIMMED ->
+          skips || StateRebuilds.isOnlyRequested(checkpoint)
+              ? null
+              : "A retry cannot bring back trimmed records. " + failure.getError();
       default -> null;
     };
   }
@@ -67,6 +71,14 @@ public final class FailureDecisions {
           RerunApplier.clearRerun(result).clearRebuildRequired();
         } else {
           StateRebuilds.keepState(result);
+        }
+      }
+      case FAILURE_REASON_HISTORY_TRIMMED -> {
+        action += "_trimmed";
+        if (skips) {
+          TrimmedHistory.acceptRemainder(stream, result);
+        } else {
+          RerunApplier.clearRerun(result).clearRebuildRequired();
         }
       }
       case FAILURE_REASON_REGISTRATION_UNKNOWN -> {

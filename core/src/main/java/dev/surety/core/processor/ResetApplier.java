@@ -21,7 +21,10 @@ public final class ResetApplier {
 
   public static CommandResult applyReset(StreamWriter stream, ResetState command) {
     Checkpoint checkpoint = stream.findCheckpoint(command.getCondition());
-    if (checkpoint == null || checkpoint.hasUnmergedChanges() || !isDue(stream.state, checkpoint)) {
+    if (checkpoint == null
+        || checkpoint.hasUnmergedChanges()
+        || !isDue(stream.state, checkpoint)
+        || TrimmedHistory.preventsRebuild(stream.state, stream.keys, checkpoint.getProcessorId())) {
       return CommandResult.STALE;
     }
     String processorId = checkpoint.getProcessorId();

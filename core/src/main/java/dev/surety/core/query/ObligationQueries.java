@@ -24,6 +24,8 @@ import dev.surety.protocol.OffsetValue;
 import dev.surety.protocol.OpenObligation;
 import dev.surety.protocol.OutcomeKind;
 import dev.surety.protocol.PartitionResponse;
+import dev.surety.protocol.Selector;
+import dev.surety.protocol.StreamHead;
 import dev.surety.protocol.StreamRecord;
 import dev.surety.protocol.WaitReason;
 import java.util.ArrayList;
@@ -87,7 +89,9 @@ final class ObligationQueries {
           ErrorCode.ERROR_CODE_INVALID, "page token: it belongs to another listing");
     }
     Candidates candidates =
-        readsHistory ? listRecords(keys, from) : scanIndex(keys, request, from, limit);
+        readsHistory
+            ? listRecords(keys, from, request.getSelector())
+            : scanIndex(keys, request, from, limit);
     ObligationPage.Builder page = ObligationPage.newBuilder();
     Key nextKey = candidates.nextKey();
     Map<LaneId, LaneEnds> lanes = new HashMap<>();
@@ -152,9 +156,16 @@ final class ObligationQueries {
     return new Candidates(List.copyOf(matches.keySet()), page.nextKey(), matches);
   }
 
-  private Candidates listRecords(StreamKeys keys, @Nullable Key from) {
-    long endOffset = state.getHead(keys).getNextOffset();
-    long offset = from == null ? 0 : StreamKeys.parseOffset(from);
+  /** Starts at the first retained record, unless the listing selects a time that is trimmed. */
+  private Candidates listRecords(StreamKeys keys, @Nullable Key from, Selector selector) {
+    StreamHead head = state.getHead(keys);
+    long endOffset = head.getNextOffset();
+    long offset = from == null ? head.getFirstOffset() : StreamKeys.parseOffset(from);
+    if (from == null
+        && selector.hasSinceMs()
+        && selector.getSinceMs() <= head.getTrim().getMaxRecordTimeMs()) {
+      state.log.requireRetained(keys, offset - 1);
+    }
     List<Key> recordKeys = new ArrayList<>();
     for (; offset < endOffset && recordKeys.size() < FILTERED_SCAN_COUNT; offset++) {
       recordKeys.add(keys.createKey(Table.RECORDS, offset));

@@ -1,6 +1,7 @@
 package dev.surety.core.query;
 
 import dev.surety.core.leader.LeaderContext;
+import dev.surety.core.retention.OutcomeTrims;
 import dev.surety.core.state.OutcomeLog;
 import dev.surety.core.state.StreamKeys;
 import dev.surety.protocol.Cause;
@@ -11,6 +12,7 @@ import dev.surety.protocol.OutcomeChunkOrBuilder;
 import dev.surety.protocol.PartitionResponse;
 import dev.surety.protocol.ReadOutcomesRequest;
 import dev.surety.protocol.ReadOutcomesResponse;
+import dev.surety.protocol.RetentionState;
 import java.time.Instant;
 import java.util.Collections;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +47,15 @@ final class OutcomeReader {
         request.getPosition() == 0
             ? log.findStartPosition(request.getSinceMs())
             : request.getPosition();
+    RetentionState retention = context.state().getRetention();
+    long firstPosition = retention.getFirstOutcomeChunkNumber() * OutcomeLog.CHUNK_SIZE;
+    if (request.getPosition() < firstPosition) {
+      if (request.getSinceMs() <= retention.getOutcomeMaxTimeMs()
+          && request.getStartedAtMs() < retention.getOutcomeExpiryMs()) {
+        return createTrimmedError(retention.getOutcomeMaxTimeMs());
+      }
+      position = Math.max(position, firstPosition);
+    }
     if (position > endPosition) {
       return Responses.createError(
           ErrorCode.ERROR_CODE_CONFLICT,
@@ -65,14 +76,17 @@ final class OutcomeReader {
       if (!isErased(chunk.getStreams(index))
           && matchesFilter(request, chunk, index)
           && matchesCause(request, chunk.getCauses(index), finding)) {
-        ObligationView view =
-            obligations
-                .getObligation(
-                    new StreamKeys(chunk.getStreams(index)), chunk.getObligationOffsets(index))
-                .getObligation();
-        page.addObligations(
-            finding == null ? view : view.toBuilder().setFindingEntry(true).build());
-        byteCount += view.getSerializedSize();
+        var keys = new StreamKeys(chunk.getStreams(index));
+        long offset = chunk.getObligationOffsets(index);
+        if (!context.state().log.isTrimmed(keys, offset)) {
+          ObligationView view = obligations.getObligation(keys, offset).getObligation();
+          page.addObligations(
+              finding == null ? view : view.toBuilder().setFindingEntry(true).build());
+          byteCount += view.getSerializedSize();
+        } else if (request.getStartedAtMs()
+            < OutcomeTrims.getExpiryMs(context.state(), chunk, index)) {
+          return createTrimmedError(chunk.getBaseTimeMs() + chunk.getTimeDeltasMs(index));
+        }
       }
       if (++position % OutcomeLog.CHUNK_SIZE == 0) {
         if (log.getMinTimeAfterMs(chunk) >= request.getUntilMs()) {
@@ -90,6 +104,14 @@ final class OutcomeReader {
     return stream.isEmpty() || context.state().getErasures().isErased(stream);
   }
 
+  private static PartitionResponse createTrimmedError(long timeMs) {
+    return Responses.createError(
+        ErrorCode.ERROR_CODE_TRIMMED,
+        ("The retention has deleted outcomes that this request may select, including one of %s. Start"
+                + " again with a later since, or with neither since nor cursor to get all that remain")
+            .formatted(Instant.ofEpochMilli(timeMs)));
+  }
+
   /** Whether the request has a time range that can include an outcome which the log lacks. */
   private boolean isRangeIncomplete(ReadOutcomesRequest request) {
     boolean hasRange = request.getSinceMs() > 0 || request.getUntilMs() < Long.MAX_VALUE;
@@ -102,7 +124,9 @@ final class OutcomeReader {
     return hasRange
         && settledCount > log.getOutcomeCount() - log.getFindingCount()
         && request.getSinceMs() < getUpgradeBoundMs()
-        && (log.getOutcomeCount() == 0 || request.getSinceMs() < log.getChunk(0).getBaseTimeMs());
+        && (log.getOutcomeCount() == 0
+            || log.getFirstChunkNumber() > 0
+            || request.getSinceMs() < log.getChunk(0).getBaseTimeMs());
   }
 
   /**

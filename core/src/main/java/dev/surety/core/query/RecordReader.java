@@ -3,11 +3,13 @@ package dev.surety.core.query;
 import dev.surety.core.leader.LeaderContext;
 import dev.surety.core.leader.WakeQueue;
 import dev.surety.core.state.StreamKeys;
+import dev.surety.core.state.TrimmedException;
 import dev.surety.protocol.ErrorCode;
 import dev.surety.protocol.Limits;
 import dev.surety.protocol.PartitionResponse;
 import dev.surety.protocol.ReadRequest;
 import dev.surety.protocol.ReadResponse;
+import dev.surety.protocol.StreamHead;
 import dev.surety.protocol.StreamRecord;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -52,7 +54,7 @@ final class RecordReader {
     long endOffset = context.state().getHead(keys).getNextOffset();
     long fromOffset = request.getFromOffset();
     if (fromOffset < 0) {
-      fromOffset = Math.max(0, endOffset + fromOffset);
+      fromOffset = Math.max(context.state().log.getFirstOffset(keys), endOffset + fromOffset);
     }
     int limit = Math.clamp(request.getLimit(), 0, Limits.MAX_PAGE_SIZE);
     var range = new Range(fromOffset, limit, request.getMaxBytes());
@@ -126,9 +128,17 @@ final class RecordReader {
       return Responses.ERASED;
     }
     long fromOffset = range.fromOffset();
-    long endOffset = context.state().getHead(keys).getNextOffset();
+    StreamHead head = context.state().getHead(keys);
+    if (fromOffset < head.getFirstOffset()) {
+      return Responses.createError(new TrimmedException(fromOffset, head.getFirstOffset()));
+    }
+    long endOffset = head.getNextOffset();
     ReadResponse.Builder page =
-        ReadResponse.newBuilder().setFirstOffset(fromOffset).setEndOffset(endOffset);
+        ReadResponse.newBuilder()
+            .setFirstOffset(fromOffset)
+            .setEndOffset(endOffset)
+            .setRetainedOffset(head.getFirstOffset())
+            .setLastTrimmedDigest(head.getTrim().getLastRecordDigest());
     if (fromOffset < endOffset) {
       long pageEndOffset = Math.min(endOffset, fromOffset + range.limit());
       boolean hasByteLimit = range.maxBytes() > 0;

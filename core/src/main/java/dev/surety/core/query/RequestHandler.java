@@ -7,6 +7,7 @@ import dev.surety.core.leader.UnconfirmedTimers;
 import dev.surety.core.port.LeaderLog;
 import dev.surety.core.reconcile.CleanupRunner;
 import dev.surety.core.reconcile.Reconciler;
+import dev.surety.core.retention.TrimRunner;
 import dev.surety.core.state.CommandResult;
 import dev.surety.core.state.PartitionState;
 import dev.surety.core.state.StreamKeys;
@@ -59,6 +60,8 @@ public final class RequestHandler {
   private final CleanupRunner cleanups;
   private final UnconfirmedTimers unconfirmedTimers;
   private final AppendAdmission appends;
+  private final TrimRunner trims;
+  private final StorageEstimator storage;
   private boolean closed;
 
   public RequestHandler(
@@ -68,6 +71,7 @@ public final class RequestHandler {
       Reconciler reconciler,
       CleanupRunner cleanups,
       UnconfirmedTimers unconfirmedTimers,
+      TrimRunner trims,
       AppendAdmission appends) {
     this.unconfirmedTimers = unconfirmedTimers;
     this.context = context;
@@ -77,6 +81,8 @@ public final class RequestHandler {
     this.reconciler = reconciler;
     this.cleanups = cleanups;
     this.appends = appends;
+    this.trims = trims;
+    storage = new StorageEstimator(context);
     records = new RecordReader(context);
     streams = new StreamViewReader(context, dispatcher);
     obligations = new ObligationQueries(state, reconciler);
@@ -333,6 +339,10 @@ public final class RequestHandler {
             .setRecoveryReadCount(
                 behindScanner.getFirstPassReadCount() + finder.getRecoveryReadCount());
     dispatcher.addStatistics(statistics);
+    statistics.setRetention(trims.getStatistics());
+    if (request.getIncludesStorage()) {
+      statistics.setStorage(storage.getEstimate());
+    }
     context.usage().addStatistics(request, statistics);
     erasures.removeErasedStreams(statistics);
     state

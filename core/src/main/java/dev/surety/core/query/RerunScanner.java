@@ -2,6 +2,7 @@ package dev.surety.core.query;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.surety.core.processor.RegistrationBounds;
+import dev.surety.core.processor.TrimmedHistory;
 import dev.surety.core.record.EventFilter;
 import dev.surety.core.rerun.RerunRules;
 import dev.surety.core.rerun.UnmarkedFollowUps;
@@ -129,6 +130,9 @@ final class RerunScanner {
   /** Returns whether the scan has reached the stream's end. */
   private boolean scanStream(StreamKeys keys) {
     var rules = new RerunRules(state, keys.getStream(), processor.getId());
+    if (TrimmedHistory.preventsRebuild(state, keys, processor.getId())) {
+      return refuseTrimmedStream(keys, rules.getEndOffset());
+    }
     Checkpoint checkpoint = state.findCheckpoint(keys, processor.getId());
     long maxStartOffset =
         RegistrationBounds.getUpperBound(state, keys, processor.getId(), checkpoint);
@@ -153,9 +157,7 @@ final class RerunScanner {
     long offset = position.getEventOffset();
     for (; offset < endOffset && !isPageFull(); offset++) {
       StreamRecord record = readRecord(keys, offset);
-      if (record.getImported()
-          || !Selectors.matchesTime(selector, record.getTimeMs())
-          || !EventFilter.matches(processor, record)) {
+      if (!isSelected(record)) {
         continue;
       }
       boolean predatesMarks = unmarkedOutputs.predatesMarks(record);
@@ -194,6 +196,38 @@ final class RerunScanner {
       submitter.submitRerun(keys.getStream(), rerun, items);
     }
     return offset >= endOffset;
+  }
+
+  /** Refuses each selected event, and adds one item for the trimmed ones that may be selected. */
+  private boolean refuseTrimmedStream(StreamKeys keys, long endOffset) {
+    StreamHead head = state.getHead(keys);
+    long offset = Math.max(position.getEventOffset(), head.getFirstOffset());
+    // An earlier page may have marked events, which now get no rebuild.
+    if (position.getHasMarks()
+        || (position.getEventOffset() < head.getFirstOffset()
+            && selector.getSinceMs() <= head.getTrim().getMaxRecordTimeMs())) {
+      addTrimmedItem(keys, head.getFirstOffset() - 1);
+    }
+    for (; offset < endOffset && !isPageFull(); offset++) {
+      if (isSelected(readRecord(keys, offset))) {
+        addTrimmedItem(keys, offset);
+      }
+    }
+    position.setEventOffset(offset).clearHasMarks();
+    return offset >= endOffset;
+  }
+
+  private void addTrimmedItem(StreamKeys keys, long offset) {
+    page.addItemsBuilder()
+        .setStream(keys.getStream())
+        .setOffset(offset)
+        .setRefusal(RerunRules.TRIMMED);
+  }
+
+  private boolean isSelected(StreamRecord record) {
+    return !record.getImported()
+        && Selectors.matchesTime(selector, record.getTimeMs())
+        && EventFilter.matches(processor, record);
   }
 
   /**

@@ -31,6 +31,7 @@ final class Selectors {
   static boolean matchesFailure(
       PartitionState state, Selector selector, String stream, Checkpoint checkpoint) {
     ProcessorFailure failure = checkpoint.getFailure();
+    var keys = new StreamKeys(stream);
     return matchesHost(selector, stream, checkpoint.getProcessorId())
         && matchesTime(selector, failure.getTimeMs())
         && (!selector.hasProcessorVersion()
@@ -38,9 +39,9 @@ final class Selectors {
         && (selector.getFailureReason() == FailureReason.FAILURE_REASON_UNSPECIFIED
             || selector.getFailureReason() == Failures.getReason(failure))
         && (selector.getTimerName().isEmpty()
-            || matchesTimer(
-                selector,
-                state.log.findStoredRecord(new StreamKeys(stream), failure.getEventOffset())));
+            || (!state.log.isTrimmed(keys, failure.getEventOffset())
+                && matchesTimer(
+                    selector, state.log.findStoredRecord(keys, failure.getEventOffset()))));
   }
 
   private static boolean matchesTimer(Selector selector, @Nullable StreamRecord record) {

@@ -122,8 +122,15 @@ final class WithheldScanner {
     if (!timer.hasOrigin()) {
       return false;
     }
+    var keys = new StreamKeys(stream);
+    long sourceOffset = timer.getOrigin().getSourceOffset();
+    // A trimmed source counts as the latest trimmed record, and as no client's event.
     StreamRecord source =
-        state.log.getRecord(new StreamKeys(stream), timer.getOrigin().getSourceOffset());
+        state.log.isTrimmed(keys, sourceOffset)
+            ? StreamRecord.newBuilder()
+                .setTimeMs(state.getHead(keys).getTrim().getMaxRecordTimeMs())
+                .build()
+            : state.log.getRecord(keys, sourceOffset);
     readBytes += source.getSerializedSize();
     RestorePolicy policy = state.getRestorePolicy();
     // The time of an earlier recovery is not stored. Only a client's event is sure to precede it.

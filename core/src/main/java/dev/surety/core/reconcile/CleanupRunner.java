@@ -164,7 +164,8 @@ public final class CleanupRunner {
       return;
     }
     tickets.remove(id);
-    if (context.state().getErasures().isErased(id.stream())) {
+    if (context.state().getErasures().isErased(id.stream())
+        || context.state().log.isTrimmed(new StreamKeys(id.stream()), id.offset())) {
       permit.cancel();
       failures.remove(id);
       trackedIds.remove(id);

@@ -22,11 +22,12 @@ public final class EvidenceOutbox {
     this.ports = ports;
   }
 
-  /** A conflict means that the state machine has seen the evidence, and that it adds nothing. */
+  /** A conflict means that the evidence adds nothing, and so does that for a trimmed obligation. */
   public static boolean isCommitted(PartitionResponse response) {
     return !response.hasError()
         || response.getError().getCode() == ErrorCode.ERROR_CODE_CONFLICT
-        || response.getError().getCode() == ErrorCode.ERROR_CODE_ERASED;
+        || response.getError().getCode() == ErrorCode.ERROR_CODE_ERASED
+        || response.getError().getCode() == ErrorCode.ERROR_CODE_TRIMMED;
   }
 
   public void forwardEvidence(PartitionRequest request, Runnable onCommitted) {

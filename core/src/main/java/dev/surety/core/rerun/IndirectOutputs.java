@@ -42,6 +42,13 @@ public final class IndirectOutputs {
     }
   }
 
+  static void deleteOutput(StreamWriter stream, String processorId, long offset) {
+    Key key = createKey(stream.keys, processorId, offset);
+    if (stream.store.get(key, IndirectOutput.parser()) != null) {
+      stream.store.delete(key);
+    }
+  }
+
   /** Whether {@code rerun} has obligations, and lacks an emitted type or timer of the first run. */
   static boolean mayRepeatEffect(StreamWriter stream, String processorId, EventOutput rerun) {
     IndirectOutput first =

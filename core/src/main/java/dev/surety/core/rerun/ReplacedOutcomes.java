@@ -26,6 +26,9 @@ public final class ReplacedOutcomes {
    * feature version 2, a rerun stored that only in the mark of the obligation's source event.
    */
   public static boolean isReplaced(PartitionState state, StreamKeys keys, StreamRecord record) {
+    if (hasTrimmedObligation(state, keys, record)) {
+      return record.getObligationSettled().getReplaced();
+    }
     if (isDenyingNote(record)) {
       return isReplaced(
           state, keys, state.log.getRecord(keys, getSettledOffset(state, keys, record)));
@@ -44,6 +47,14 @@ public final class ReplacedOutcomes {
         .isReplaced(recorded, offset);
   }
 
+  /** Only a rebuild, or a processor that starts at a trimmed stream, gets such an outcome. */
+  static boolean hasTrimmedObligation(PartitionState state, StreamKeys keys, StreamRecord record) {
+    return record.hasObligationSettled()
+        ? state.log.isTrimmed(keys, record.getObligationSettled().getObligationOffset())
+        : record.hasObligationNote()
+            && state.log.isTrimmed(keys, record.getObligationNote().getObligationOffset());
+  }
+
   static boolean isOutcomeOf(String processorId, StreamRecord record) {
     return isDenyingNote(record)
         ? record.getObligationNote().getProcessorId().equals(processorId)
@@ -53,6 +64,9 @@ public final class ReplacedOutcomes {
 
   /** Marks {@code source} if it is an outcome that a rerun could replace, and has consequences. */
   public static void recordFollowUp(StreamWriter stream, StreamRecord source, EventOutput output) {
+    if (hasTrimmedObligation(stream.state, stream.keys, source)) {
+      return; // No rerun can replace it.
+    }
     long settledOffset = output.getSourceOffset();
     if (isDenyingNote(source)) {
       settledOffset = getSettledOffset(stream.state, stream.keys, source);

@@ -3,6 +3,7 @@ package dev.surety.core.rerun;
 import dev.surety.core.effect.EffectRules;
 import dev.surety.core.obligation.ObligationWriter;
 import dev.surety.core.processor.CheckpointApplier;
+import dev.surety.core.processor.TrimmedHistory;
 import dev.surety.core.record.RecordEvents;
 import dev.surety.core.replay.Builds;
 import dev.surety.core.replay.StateWriters;
@@ -12,6 +13,7 @@ import dev.surety.core.state.DerivedIds;
 import dev.surety.core.state.HeadUpdater;
 import dev.surety.core.state.StreamWriter;
 import dev.surety.core.state.Table;
+import dev.surety.core.state.TrimmedException;
 import dev.surety.protocol.Cause;
 import dev.surety.protocol.Checkpoint;
 import dev.surety.protocol.Commit;
@@ -46,6 +48,12 @@ public final class RerunApplier {
             && !Declarations.allowsRebuild(stream.state.getProcessor(processorId)))) {
       return CommandResult.STALE;
     }
+    if (TrimmedHistory.preventsRebuild(stream.state, stream.keys, processorId)) {
+      return new TrimmedException(0, stream.getFirstOffset()).toRejection();
+    }
+    request
+        .getEventsList()
+        .forEach(event -> stream.state.log.requireRetained(stream.keys, event.getOffset()));
     var rules = new RerunRules(stream, processorId);
     boolean hasId = request.getRequestId() != RerunRules.NO_REQUEST_ID;
     List<Long> markedOffsets = new ArrayList<>();

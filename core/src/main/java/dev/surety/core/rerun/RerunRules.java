@@ -34,6 +34,9 @@ public final class RerunRules {
    */
   public record Refusal(String reason, long obligationOffset) {}
 
+  /** The reason of a refusal for which records are missing. */
+  public static final String TRIMMED = "trimmed";
+
   /** The id of every request that began before feature version 2. */
   static final long NO_REQUEST_ID = 0;
 
@@ -115,6 +118,9 @@ public final class RerunRules {
     if (RestoredDoubts.mayRepeatWork(stream.state, event.getRecoveryCount())
         || (predatesLoss(event) && mark.getObligationOffsetsCount() == 0)) {
       return new Refusal("predates_restore", -1);
+    }
+    if (ReplacedOutcomes.hasTrimmedObligation(stream.state, stream.keys, event)) {
+      return new Refusal(TRIMMED, -1);
     }
     if (ReplacedOutcomes.isReplaced(stream.state, stream.keys, event)) {
       return new Refusal("replaced", -1);

@@ -82,7 +82,11 @@ public final class RerunSelection {
     return ReplacedOutcomes.isOutcomeOf(checkpoint.getProcessorId(), record);
   }
 
+  /** Returns -1 if the obligation is trimmed. */
   private long getSourceOffset(StreamRecord outcome) {
+    if (ReplacedOutcomes.hasTrimmedObligation(state, keys, outcome)) {
+      return -1;
+    }
     return state
         .log
         .getRecord(

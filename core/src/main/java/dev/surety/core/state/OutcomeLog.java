@@ -9,6 +9,7 @@ import dev.surety.protocol.OutcomeChunk;
 import dev.surety.protocol.OutcomeChunkOrBuilder;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
 /**
@@ -20,10 +21,12 @@ public final class OutcomeLog {
   public static final int CHUNK_SIZE = 256;
 
   private final BufferedStore store;
+  private final LongSupplier firstChunkNumber;
   private OutcomeChunk.Builder lastChunk = OutcomeChunk.newBuilder();
   private boolean dirty;
 
-  OutcomeLog(BufferedStore store) {
+  OutcomeLog(BufferedStore store, LongSupplier firstChunkNumber) {
+    this.firstChunkNumber = firstChunkNumber;
     this.store = store;
   }
 
@@ -36,15 +39,24 @@ public final class OutcomeLog {
     return lastChunk.getTotalFindingCount();
   }
 
+  /** The chunks before this one are trimmed. */
+  public long getFirstChunkNumber() {
+    return firstChunkNumber.getAsLong();
+  }
+
+  public void deleteChunk(long number) {
+    store.delete(createKey(number));
+  }
+
   public OutcomeChunkOrBuilder getChunk(long number) {
     return number == lastChunk.getNumber()
         ? lastChunk
         : Objects.requireNonNull(store.get(createKey(number), OutcomeChunk.parser()));
   }
 
-  /** Returns a position before which every outcome is older than {@code timeMs}. */
+  /** Returns a position before which every outcome is trimmed or older than {@code timeMs}. */
   public long findStartPosition(long timeMs) {
-    long low = 0;
+    long low = getFirstChunkNumber();
     long high = lastChunk.getNumber();
     while (low < high) {
       long middle = (low + high) >>> 1;

@@ -30,6 +30,7 @@ import dev.surety.protocol.ProcessorDefinition;
 import dev.surety.protocol.ProcessorDeployment;
 import dev.surety.protocol.ProviderCounts;
 import dev.surety.protocol.ProviderDefinition;
+import dev.surety.protocol.RetentionState;
 import dev.surety.protocol.Rule;
 import dev.surety.protocol.SentEvents;
 import dev.surety.protocol.StateEntry;
@@ -60,6 +61,7 @@ public final class PartitionState {
 
   private Deployments deployments = Deployments.getDefaultInstance();
   private ArchiveState archive = ArchiveState.getDefaultInstance();
+  private RetentionState retention = RetentionState.getDefaultInstance();
   private RestorePolicy restorePolicy = new RestorePolicy(0, 0);
   private long appliedIndex;
   private long entryIndex;
@@ -69,8 +71,9 @@ public final class PartitionState {
     store = new BufferedStore(base, hashSeed, memory);
     heads = new HeadCache(store, memory);
     log = new StreamLog(store, heads, this::getFeatureVersion);
-    outcomes = new OutcomeLog(store);
+
     erasures = new Erasures(store, heads);
+    outcomes = new OutcomeLog(store, () -> retention.getFirstOutcomeChunkNumber());
     loadCachedValues();
   }
 
@@ -113,6 +116,15 @@ public final class PartitionState {
   public void setArchive(ArchiveState.Builder next) {
     archive = next.build();
     store.put(Table.ARCHIVE.createKey(), archive);
+  }
+
+  public RetentionState getRetention() {
+    return retention;
+  }
+
+  void setRetention(RetentionState.Builder next) {
+    retention = next.build();
+    store.put(Table.RETENTION.createKey(), retention);
   }
 
   public void setEntryIndex(long index) {
@@ -419,6 +431,9 @@ public final class PartitionState {
     headerDirty = false;
     ArchiveState storedArchive = store.get(Table.ARCHIVE.createKey(), ArchiveState.parser());
     archive = storedArchive == null ? ArchiveState.getDefaultInstance() : storedArchive;
+    RetentionState storedRetention =
+        store.get(Table.RETENTION.createKey(), RetentionState.parser());
+    retention = storedRetention == null ? RetentionState.getDefaultInstance() : storedRetention;
     heads.clear();
     outcomes.loadLastChunk();
     erasures.loadProgress();

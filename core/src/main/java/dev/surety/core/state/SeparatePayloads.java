@@ -35,6 +35,13 @@ final class SeparatePayloads {
     return payload == null ? stored : replacePayload(stored, payload.getValue());
   }
 
+  static void deletePayload(
+      BufferedStore store, StreamKeys keys, long offset, StreamRecord stored) {
+    if (stored.hasObligationRecorded() && getPayload(stored).isEmpty()) {
+      store.delete(keys.createKey(Table.PAYLOADS, offset));
+    }
+  }
+
   private static ByteString getPayload(StreamRecord record) {
     return record.getObligationRecorded().getRequest().getPayloadJson();
   }

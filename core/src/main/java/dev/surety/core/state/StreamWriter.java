@@ -12,6 +12,7 @@ import dev.surety.protocol.ProcessorOffsets;
 import dev.surety.protocol.Rule;
 import dev.surety.protocol.StreamHead;
 import dev.surety.protocol.StreamRecord;
+import dev.surety.protocol.TrimState;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +57,30 @@ public final class StreamWriter {
 
   public long getNextOffset() {
     return getHead().getNextOffset();
+  }
+
+  /** Returns the lowest offset that is not trimmed. */
+  public long getFirstOffset() {
+    return getHead().getFirstOffset();
+  }
+
+  public TrimState getTrimState() {
+    return getHead().getTrim();
+  }
+
+  public void setTrimState(TrimState.Builder trim) {
+    getHead().setTrim(trim);
+    changed = true;
+  }
+
+  /** Deletes {@code stored}, the record at the first offset. */
+  public void deleteFirstRecord(StreamRecord stored) {
+    long offset = getFirstOffset();
+    SeparatePayloads.deletePayload(store, keys, offset, stored);
+    store.delete(keys.createKey(Table.RECORDS, offset));
+    state.evictRecord(keys);
+    getHead().setFirstOffset(offset + 1);
+    changed = true;
   }
 
   /** Returns the greatest event id, or an empty string if it is unknown. */
@@ -118,6 +143,9 @@ public final class StreamWriter {
     changed = true;
     newestRecord = separatePayload(offset, record);
     store.insert(keys.createKey(Table.RECORDS, offset), newestRecord);
+    if (offset == getFirstOffset()) {
+      TrimSchedule.scheduleFirstRecord(this, record.getTimeMs());
+    }
     if (record.hasObligationSettled() && !state.isApplyingUnversionedEntry()) {
       state
           .getOutcomeLog()

@@ -27,6 +27,8 @@ public enum Table {
   FORMER_BUILDS('B', Scope.PARTITION),
   /** One ArchiveState. */
   ARCHIVE('W', Scope.PARTITION),
+  /** One RetentionState. */
+  RETENTION('E', Scope.PARTITION),
   /** Provider name to ProviderCounts. */
   PROVIDER_COUNTS('N', Scope.PARTITION),
   /** Chunk number to a full OutcomeChunk. The key without a number has the last chunk. */
@@ -43,6 +45,8 @@ public enum Table {
   PAYLOADS('Y', Scope.STREAM_OFFSET),
   /** Stream, source and id to OffsetValue. */
   EVENT_IDS('I', Scope.STREAM_NAME),
+  /** Stream and chunk number to TrimmedIdChunk. */
+  TRIMMED_IDS('D', Scope.STREAM_OFFSET),
   /** Stream, provider and target to LaneEnds. */
   LANES('L', Scope.STREAM_NAME),
   /** Stream, processor and supersede key to the OffsetValue of an open obligation. */
@@ -83,6 +87,8 @@ public enum Table {
   WITHHELD('i', Scope.STREAM_OFFSET),
   /** Erasure number to PendingErasure. */
   PENDING_ERASURES('k', Scope.STREAM_VALUES),
+  /** TrimState.due_at_ms, then the key in STREAMS. */
+  DUE_TRIMS('j', Scope.STREAM_INDEX),
   /** The LaneHead of each lane. */
   LANE_HEADS('l', Scope.STREAM_INDEX),
   /** Stream and offset to OpenObligation. */

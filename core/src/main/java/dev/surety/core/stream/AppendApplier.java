@@ -1,6 +1,7 @@
 package dev.surety.core.stream;
 
 import dev.surety.core.record.JsonContent;
+import dev.surety.core.record.RecordDigests;
 import dev.surety.core.record.RecordEvents;
 import dev.surety.core.state.CommandResult;
 import dev.surety.core.state.PartitionState;
@@ -15,11 +16,11 @@ import dev.surety.protocol.OffsetValue;
 import dev.surety.protocol.Rule;
 import dev.surety.protocol.StreamRecord;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Applies the appends of one log entry, each atomically, and deduplicates by source and id. */
 public final class AppendApplier {
@@ -56,12 +57,16 @@ public final class AppendApplier {
 
   /** Whether {@code stream} has an event with the id and the content of {@code event}. */
   static boolean hasEvent(StreamWriter stream, Event event) {
-    long offset = findStoredOffsets(stream, List.of(event))[0];
-    StreamRecord record =
-        offset < 0 || stream.state.log.isTrimmed(stream.keys, offset)
-            ? null
-            : stream.state.log.findRecord(stream.keys, offset);
-    return record != null && isRepeat(stream.state, record.getEvent(), event);
+    OffsetValue stored = findStoredIds(stream, List.of(event))[0];
+    if (stored == null) {
+      return false;
+    }
+    return stored.hasEventDigest()
+        ? RecordDigests.digestContent(event) == stored.getEventDigest()
+        : isRepeat(
+            stream.state,
+            stream.state.log.getRecord(stream.keys, stored.getOffset()).getEvent(),
+            event);
   }
 
   CommandResult applyAppend(
@@ -71,16 +76,24 @@ public final class AppendApplier {
     Map<EventId, Original> originals = new HashMap<>();
     List<Event> newEvents = new ArrayList<>();
     List<Long> offsets = new ArrayList<>(request.getEventsCount());
-    long[] storedOffsets = findStoredOffsets(stream, request.getEventsList());
-    for (int index = 0; index < storedOffsets.length; index++) {
+    @Nullable OffsetValue[] storedIds = findStoredIds(stream, request.getEventsList());
+    for (int index = 0; index < storedIds.length; index++) {
       Event event = request.getEvents(index);
       var id = new EventId(event.getSource(), event.getId());
       Original original = originals.get(id);
-      if (original == null && storedOffsets[index] >= 0) {
+      OffsetValue stored = storedIds[index];
+      if (stored != null && stored.hasEventDigest()) { // The original is trimmed.
+        if (RecordDigests.digestContent(event) != stored.getEventDigest()) {
+          return rejectUsedId(event, stored.getOffset());
+        }
+        offsets.add(stored.getOffset());
+        continue;
+      }
+      if (original == null && stored != null) {
         if (excessBytes > MAX_EXCESS_BYTES && stream.state.isApplying(Rule.BOUNDED_REPEATS)) {
           return rejectExcess(excessBytes - earlierExcessBytes);
         }
-        long offset = storedOffsets[index];
+        long offset = stored.getOffset();
         original = new Original(offset, stream.state.log.getRecord(stream.keys, offset).getEvent());
         excessBytes += Math.max(0, original.event().getData().size() - event.getData().size());
       }
@@ -88,11 +101,10 @@ public final class AppendApplier {
         original = new Original(firstOffset + newEvents.size(), event);
         newEvents.add(event);
       } else if (!isRepeat(stream.state, original.event(), event)) {
-        return rejectAsConflict(
-            original.offset() < firstOffset
-                ? "id: \"%s\" is already used, at offset %d, by an event with other content"
-                    .formatted(event.getId(), original.offset())
-                : "id: \"%s\" is already used, earlier in this append, by an event with other content"
+        return original.offset() < firstOffset
+            ? rejectUsedId(event, original.offset())
+            : rejectAsConflict(
+                "id: \"%s\" is already used, earlier in this append, by an event with other content"
                     .formatted(event.getId()));
       } else if (event.getData().size() <= original.event().getData().size()) {
         original = new Original(original.offset(), event);
@@ -123,10 +135,9 @@ public final class AppendApplier {
     return new CommandResult.Applied(offsets);
   }
 
-  /** Returns the offset of the stored event with the id of each of {@code events}, or -1. */
-  private static long[] findStoredOffsets(StreamWriter stream, List<Event> events) {
-    long[] offsets = new long[events.size()];
-    Arrays.fill(offsets, -1);
+  /** Returns the stored entry for the id of each of {@code events}, or null. */
+  private static @Nullable OffsetValue[] findStoredIds(StreamWriter stream, List<Event> events) {
+    @Nullable OffsetValue[] offsets = new OffsetValue[events.size()];
     if (stream.getNextOffset() == 0 || areAboveMaxId(stream, events)) {
       return offsets;
     }
@@ -138,8 +149,7 @@ public final class AppendApplier {
       }
       Map<Key, OffsetValue> stored = stream.store.getAll(keys, OffsetValue.parser());
       for (Key key : keys) {
-        OffsetValue value = stored.get(key);
-        offsets[start++] = value == null ? -1 : value.getOffset();
+        offsets[start++] = stored.get(key);
       }
     }
     return offsets;
@@ -190,6 +200,12 @@ public final class AppendApplier {
         || (!state.isApplyingUnversionedEntry()
             && JsonContent.isJsonType(event.getDataContentType())
             && JsonContent.areEqual(original.getData(), event.getData()));
+  }
+
+  private static CommandResult rejectUsedId(Event event, long offset) {
+    return rejectAsConflict(
+        "id: \"%s\" is already used, at offset %d, by an event with other content"
+            .formatted(event.getId(), offset));
   }
 
   private static CommandResult rejectAsConflict(String message) {

@@ -31,7 +31,7 @@ public final class EmitChains {
   private final StreamWriter stream;
 
   /** By root offset, including the outputs that were added. */
-  private final Map<Long, Integer> counts = new HashMap<>();
+  private final Map<Long, EmitCount.Builder> counts = new HashMap<>();
 
   public EmitChains(StreamWriter stream) {
     this.stream = stream;
@@ -49,9 +49,14 @@ public final class EmitChains {
         continue;
       }
       long rootOffset = source.getEmitRootOffset();
-      int count = counts.computeIfAbsent(rootOffset, this::loadCount);
-      counts.put(rootOffset, count + eventCount);
-      if (count + eventCount > MAX_EVENT_COUNT) {
+      EmitCount.Builder count = counts.computeIfAbsent(rootOffset, this::loadCount);
+      count.setCount(count.getCount() + eventCount);
+      if (stream.state.isApplying(Rule.RETENTION)) {
+        long lastOffset =
+            output.getEmittedEventsCount() > 0 ? stream.getNextOffset() : output.getSourceOffset();
+        count.setLastOffset(Math.max(count.getLastOffset(), lastOffset));
+      }
+      if (count.getCount() > MAX_EVENT_COUNT) {
         String descendants =
             rootOffset < 0
                 ? "descendants of one sent event in this stream"
@@ -64,16 +69,26 @@ public final class EmitChains {
   }
 
   public void storeCounts() {
-    counts.forEach(
-        (rootOffset, count) ->
-            stream.store.put(
-                createKey(rootOffset), EmitCount.newBuilder().setCount(count).build()));
+    counts.forEach((rootOffset, count) -> stream.store.put(createKey(rootOffset), count.build()));
+  }
+
+  /** Deletes a count with the last event that it includes, so that a trimmed root ends no limit. */
+  public void deleteCount(long offset, StreamRecord trimmed) {
+    if (trimmed.hasEmitRootOffset()) {
+      Key key = createKey(trimmed.getEmitRootOffset());
+      EmitCount count = stream.store.get(key, EmitCount.parser());
+      if (count != null && offset >= count.getLastOffset()) {
+        stream.store.delete(key);
+      }
+    }
   }
 
   /** Restarts the count that limits the output of the event at {@code offset}. */
   public void resetCount(long offset) {
     StreamRecord event = stream.state.log.findRecord(stream.keys, offset);
-    if (event != null && event.hasEmitRootOffset() && loadCount(event.getEmitRootOffset()) > 0) {
+    if (event != null
+        && event.hasEmitRootOffset()
+        && loadCount(event.getEmitRootOffset()).getCount() > 0) {
       stream.store.delete(createKey(event.getEmitRootOffset()));
     }
   }
@@ -104,9 +119,9 @@ public final class EmitChains {
     return count;
   }
 
-  private int loadCount(long rootOffset) {
+  private EmitCount.Builder loadCount(long rootOffset) {
     EmitCount stored = stream.store.get(createKey(rootOffset), EmitCount.parser());
-    return stored == null ? 0 : stored.getCount();
+    return stored == null ? EmitCount.newBuilder() : stored.toBuilder();
   }
 
   private Key createKey(long rootOffset) {

@@ -164,7 +164,7 @@ components:
         committed_at: {$ref: "#/components/schemas/Time"}
         event: {$ref: "#/components/schemas/Event"}
     FailureReason:
-      enum: [event_failed, undeclared_type, undeclared_timer, lower_state_version, higher_state_version, unfinished_rebuild, state_rebuilt, registration_unknown, rerun_unsupported]
+      enum: [event_failed, undeclared_type, undeclared_timer, lower_state_version, higher_state_version, unfinished_rebuild, state_rebuilt, registration_unknown, rerun_unsupported, history_trimmed]
     Failure:
       type: [object, "null"]
       required: [failure_id, reason, event_offset, parked, error]

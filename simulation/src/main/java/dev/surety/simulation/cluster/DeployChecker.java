@@ -277,7 +277,8 @@ final class DeployChecker {
   }
 
   /** Checks a stream of a cluster that has settled. */
-  void checkStream(String stream, PartitionState state) {
+  void checkStream(String stream, PartitionState state, TrimChecker trims) {
+    long startOffset = trims.getStateStartOffset(stream, LedgerBuild.ID);
     PartitionHistory history = getHistory(stream);
     int rebuildIndex =
         Math.max(
@@ -288,7 +289,7 @@ final class DeployChecker {
     String actual = readOffsets(stream, state);
     var expected = new StringBuilder();
     for (LedgerEvent event : listEvents(stream)) {
-      if (event.beforeStart) {
+      if (event.beforeStart || event.offset < trims.getFirstEventOffset(stream, LedgerBuild.ID)) {
         continue;
       }
       boolean processed = event.receiptRegistrationCount > 0;
@@ -309,7 +310,7 @@ final class DeployChecker {
           event.receiptRegistrationCount > Math.max(0, rebuildIndex)
               && event.offset >= getStream(history, stream).rebuildEndOffset
               && declaringCount > 0;
-      if (replayed || processedSinceRebuild) {
+      if ((replayed || processedSinceRebuild) && event.offset >= startOffset) {
         expected.append(event.offset).append(',');
       }
     }

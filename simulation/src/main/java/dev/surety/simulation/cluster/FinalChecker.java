@@ -55,7 +55,7 @@ final class FinalChecker {
       return;
     }
     List<StreamRecord> records = checker.getRecords(stream);
-    checker.deploys.checkStream(stream, checker.getState(stream));
+    checker.deploys.checkStream(stream, checker.getState(stream), checker.trims);
     if (cluster.getConfiguration().getProcessorsList().stream()
         .anyMatch(processor -> processor.getId().equals(SimulatedBilling.ID))) {
       BillingChecker.checkSteps(records);
@@ -129,7 +129,8 @@ final class FinalChecker {
     checkStateBytes(stream, processorId);
     long expected = 0;
     List<StreamRecord> records = checker.getRecords(stream);
-    for (int offset = 0; offset < records.size(); offset++) {
+    int startOffset = (int) checker.trims.getStateStartOffset(stream, processorId);
+    for (int offset = startOffset; offset < records.size(); offset++) {
       if (filter.test(records.get(offset))) {
         expected = SimulatedProcessors.addOffset(expected, offset);
       }

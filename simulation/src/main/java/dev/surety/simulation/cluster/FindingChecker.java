@@ -61,8 +61,13 @@ final class FindingChecker {
         }
       }
     }
+    List<Long> feedOffsets = listFeedOffsets(stream, log);
+    int trimmedCount =
+        log.getFirstChunkNumber() == 0
+            ? 0
+            : Math.max(0, reportedOffsets.size() - feedOffsets.size());
     require(
-        listFeedOffsets(stream, log).equals(reportedOffsets),
+        feedOffsets.equals(reportedOffsets.subList(trimmedCount, reportedOffsets.size())),
         "findings in the feed differ",
         stream);
   }
@@ -77,7 +82,9 @@ final class FindingChecker {
 
   private static List<Long> listFeedOffsets(String stream, OutcomeLog log) {
     List<Long> offsets = new ArrayList<>();
-    for (long number = 0; number <= log.getOutcomeCount() / OutcomeLog.CHUNK_SIZE; number++) {
+    for (long number = log.getFirstChunkNumber();
+        number <= log.getOutcomeCount() / OutcomeLog.CHUNK_SIZE;
+        number++) {
       OutcomeChunkOrBuilder chunk = log.getChunk(number);
       chunk.getFindingsList().stream()
           .filter(entry -> chunk.getStreams(entry.getIndex()).equals(stream))

@@ -94,6 +94,8 @@ final class PromiseChecker {
   final SentEventChecker sentEvents = new SentEventChecker(this);
   final ArchiveChecker archive = new ArchiveChecker();
   final ErasureChecker erasures = new ErasureChecker();
+  final TrimChecker trims =
+      new TrimChecker(this::getRecords, name -> deploys.counts.merge(name, 1L, Long::sum));
 
   private final Scenario scenario;
 
@@ -195,6 +197,7 @@ final class PromiseChecker {
               }
             });
 
+    trims.checkBatch(machine.getState(), batch, results);
     deploys.recordResults(partition, batch, results);
     for (int index = 0; index < results.size(); index++) {
       if (results.get(index) instanceof CommandResult.AttemptStarted started
@@ -265,6 +268,7 @@ final class PromiseChecker {
   private void restoreLogs(List<List<CommandBatch>> logs, LossListener onLoss) {
     deploys.clearHistory();
     erasures.startRestore();
+    trims.clearHistory();
     for (int partition = 0; partition < logs.size(); partition++) {
       replayLog(partition, logs.get(partition));
     }

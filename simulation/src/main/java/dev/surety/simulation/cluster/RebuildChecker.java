@@ -190,7 +190,10 @@ final class RebuildChecker {
     if (decision.getRetry().getDeliversTimer()) {
       timers.recordRelease(
           failure.getEventOffset(), Predicate.<LedgerBuild>isEqual(failedBuild).or(isUpgradeBuild));
-    } else if (decision.hasSkip() && reason == FailureReason.FAILURE_REASON_UNFINISHED_REBUILD) {
+    } else if (decision.hasSkip() && reason == FailureReason.FAILURE_REASON_HISTORY_TRIMMED) {
+      onCase.accept("deploy/skip_trimmed");
+    } else if ((decision.hasSkip() && reason == FailureReason.FAILURE_REASON_UNFINISHED_REBUILD)
+        || reason == FailureReason.FAILURE_REASON_HISTORY_TRIMMED) {
       require(rebuilder == null, "code continues half of a state", failure);
       requestedVersion = 0;
       isRerun = false;

@@ -56,6 +56,9 @@ final class SimulatedClients {
       timeline.repeatWhile(
           cluster::hasFaults, intervalMs / 3, new SimulatedReruns(cluster, this)::runAction);
     }
+    if (cluster.trimsHistory) {
+      new SimulatedRetention(cluster, this).startChanges();
+    }
   }
 
   void abandonAppends(Predicate<AppendRequest> filter) {
@@ -65,14 +68,28 @@ final class SimulatedClients {
   void repeatLostAppends() {
     streamsByAppend.forEach(
         (append, stream) -> {
-          String id = append.getEvents(0).getId();
-          boolean isKept =
-              cluster.checker.getRecords(stream).stream()
-                  .anyMatch(record -> record.getEvent().getId().equals(id));
-          if (!isKept && unacknowledged.add(append)) {
+          if (!isStored(stream, append) && unacknowledged.add(append)) {
             timeline.schedule(0, () -> sendUntilAcknowledged(stream, append));
           }
         });
+  }
+
+  /** Repeats an append whose events are stored, which may be trimmed by now. */
+  void repeatOldAppend() {
+    if (streamsByAppend.isEmpty()) {
+      return;
+    }
+    AppendRequest append = timeline.drawItem(List.copyOf(streamsByAppend.keySet()));
+    String stream = streamsByAppend.get(append);
+    if (isStored(stream, append) && unacknowledged.add(append)) {
+      sendUntilAcknowledged(stream, append);
+    }
+  }
+
+  private boolean isStored(String stream, AppendRequest append) {
+    String id = append.getEvents(0).getId();
+    return cluster.checker.getRecords(stream).stream()
+        .anyMatch(record -> record.getEvent().getId().equals(id));
   }
 
   boolean hasUnacknowledgedAppend() {
@@ -186,6 +203,8 @@ final class SimulatedClients {
         response -> {
           if (response.hasRead()) {
             cluster.checker.checkRead(stream, minEndOffset, response.getRead());
+          } else if (response.getError().getCode() == ErrorCode.ERROR_CODE_TRIMMED) {
+            cluster.checker.trims.checkRefusedRead(stream, read.getFromOffset());
           }
         });
   }

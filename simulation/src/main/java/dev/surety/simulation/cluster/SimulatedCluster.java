@@ -37,6 +37,9 @@ public final class SimulatedCluster {
   /** Ten million seeds from here erase streams, and so do their sums with the seeds below. */
   public static final long FIRST_ERASURE_SEED = 60_000_000;
 
+  /** Ten million seeds from here trim history, and so do their sums with the other first seeds. */
+  public static final long FIRST_RETENTION_SEED = 50_000_000;
+
   /** From here to {@link #FIRST_BILLING_SEED}, each seed has an archive, and loses every disk. */
   public static final long FIRST_ARCHIVE_SEED = 800_000_000;
 
@@ -91,6 +94,7 @@ public final class SimulatedCluster {
   final boolean restoresCopies;
   final boolean rerunsEvents;
   final boolean erasesStreams;
+  final boolean trimsHistory;
   int permitLeaseMs = IssuerLease.MIN_DURATION_MS;
 
   private final List<SimulatedWorker> workers = new ArrayList<>();
@@ -118,10 +122,13 @@ public final class SimulatedCluster {
     // Not drawn, so that the other seeds, which include the regression seeds, keep their runs.
     replacesMachines = seed % 4 == 1;
     rerunsEvents = seed >= FIRST_RERUN_SEED;
-    erasesStreams = SimulatedErasures.isErasureSeed(seed);
+    trimsHistory = SimulatedRetention.isRetentionSeed(seed);
+    erasesStreams = SimulatedErasures.isErasureSeed(seed) || (trimsHistory && seed % 13 > 10);
     removesProcessor = seed >= FIRST_REMOVAL_SEED;
     changesDeclarations = seed % 3 == 0;
-    courier = seed % RANGE_SEED_COUNT >= SENT_EVENT_SEED_OFFSET ? new SimulatedCourier(this) : null;
+    boolean sendsEvents =
+        seed % RANGE_SEED_COUNT >= SENT_EVENT_SEED_OFFSET || (trimsHistory && seed % 13 < 4);
+    courier = sendsEvents ? new SimulatedCourier(this) : null;
     workerFaults = new SimulatedWorkerFaults(timeline, seed % 11 == 4);
     maxLaneCount =
         seed % 11 < 3 ? 4 + (int) (seed % 11) * 2 : PartitionSettings.DEFAULT_MAX_LANE_COUNT;
@@ -311,6 +318,9 @@ public final class SimulatedCluster {
     SimulatedClients.STREAMS.forEach(
         stream -> finalChecker.checkStream(stream, rebuilds || rerunsEvents));
     var result = new Result(timeline.getStepCount(), finalChecker.checkReplicas(), countRecords());
+    if (trimsHistory) {
+      new SimulatedRetention(this, clients).checkFinalTrim();
+    }
     nodes.forEach(this::requireNoLeak);
     return result;
   }

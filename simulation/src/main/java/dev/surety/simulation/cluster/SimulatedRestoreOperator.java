@@ -67,7 +67,9 @@ record SimulatedRestoreOperator(SimulatedCluster cluster, SimulatedClients clien
 
   /** Denies the settled obligation at {@code offset}, if that is true. */
   void denyIfAbsent(String stream, long offset) {
-    if (!cluster.checker.isErased(stream) && isAbsent(getRecorded(stream, offset))) {
+    if (!cluster.checker.isErased(stream)
+        && !getState(stream).log.isTrimmed(new StreamKeys(stream), offset)
+        && isAbsent(getRecorded(stream, offset))) {
       reportFinding(stream, offset);
     }
   }

@@ -64,7 +64,10 @@ class DeployCheckerTest {
         Event.newBuilder().setType(LedgerBuild.RECEIPT_TYPE).setData(ByteString.copyFromUtf8("0"));
     checker.checkRecord(STREAM, 1, StreamRecord.newBuilder().setEvent(receipt).build());
     applyBatch(createRegistration(3, 2, "usage.recorded"));
-    checker.checkStream(STREAM, new StateMachine(new MemoryStore(), /* hashSeed= */ 0).getState());
+    checker.checkStream(
+        STREAM,
+        new StateMachine(new MemoryStore(), /* hashSeed= */ 0).getState(),
+        new TrimChecker(stream -> List.of(), name -> {}));
   }
 
   private void applyBatch(Command... commands) {
