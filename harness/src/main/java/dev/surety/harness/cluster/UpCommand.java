@@ -32,6 +32,18 @@ public final class UpCommand implements Runnable {
   @Option(names = "--nodes", paramLabel = "COUNT", description = "Node count.")
   int nodeCount = 3;
 
+  @Option(
+      names = "--zones",
+      paramLabel = "COUNT",
+      description = "The nodes take turns through this many zones, from zone-1.")
+  int zoneCount;
+
+  @Option(
+      names = "--replicas",
+      paramLabel = "COUNT",
+      description = "A new cluster's replicas of each partition: 3 or 5.")
+  @Nullable Integer replicaCount;
+
   @Option(names = "--workers", paramLabel = "COUNT", description = "Worker count.")
   int workerCount = 2;
 
@@ -80,12 +92,26 @@ public final class UpCommand implements Runnable {
       throw new ParameterException(
           command.commandLine(), "omit --archive: a restored cluster continues --restore-from");
     }
+    if (zoneCount < 0 || zoneCount > Math.max(0, nodeCount)) {
+      throw new ParameterException(
+          command.commandLine(),
+          "--zones: expected 0 to %d, actual %d".formatted(nodeCount, zoneCount));
+    }
+    if (replicaCount != null && replicaCount != 3 && (replicaCount != 5 || nodeCount < 5)) {
+      throw new ParameterException(
+          command.commandLine(),
+          "--replicas: expected 3, or 5 with --nodes 5 or more, actual " + replicaCount);
+    }
     PrintWriter out = command.commandLine().getOut();
     PortRange ports = port == 0 ? PortRange.findFreeRange() : new PortRange(port);
     var options =
         new ClusterOptions(
             directory, ports, nodeCount, workerCount, configFile, processorsJar, tls);
     try (var cluster = new LocalCluster(options)) {
+      Topology.assignZones(cluster, zoneCount);
+      if (replicaCount != null) {
+        Topology.setInitialReplicaCount(cluster, replicaCount);
+      }
       if (connectorsJar != null) {
         Path jar = connectorsJar.toAbsolutePath();
         cluster.getNodes().forEach(node -> node.getSpec().setOption("--connectors", jar));
