@@ -57,6 +57,22 @@ record Scenario(String name, Control control, Body body, List<Figure> figures) {
             ResumeScenarios::runNodeKill,
             new Figure("resume_p99_ms", 3000, 1000)),
         create(
+            ReplicaScenarios.TWO_NODE_KILL_NAME,
+            Control.FULL,
+            ReplicaScenarios::runTwoNodeKill,
+            new Figure("resume_p99_ms", 5000, 1000)),
+        create(
+            ReplicaScenarios.REBUILD_NAME,
+            Control.FULL,
+            ReplicaScenarios::runRebuild,
+            new Figure("rebuild_ms", 120_000, 60_000),
+            new Figure("rebuild_append_p99_ms", 250, 50)),
+        create(
+            ReplicaScenarios.GROWTH_NAME,
+            Control.FULL,
+            ReplicaScenarios::runGrowth,
+            new Figure("rate_ratio", 0.85, 1)),
+        create(
             "full-restart",
             Control.FULL,
             ResumeScenarios::runFullRestart,
