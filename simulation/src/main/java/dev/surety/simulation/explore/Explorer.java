@@ -23,9 +23,7 @@ import dev.surety.simulation.explore.World.Message;
 import dev.surety.simulation.explore.World.Remote;
 import dev.surety.simulation.explore.World.Reply;
 import dev.surety.simulation.explore.World.Request;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
@@ -110,24 +108,24 @@ public final class Explorer {
     var initial =
         new World(
             lane, Set.of(), false, bounds.restoreCount() > 0 ? new World.Archive(lane, 0) : null);
-    Map<World, World> parents = new HashMap<>(Map.of(initial, initial));
-    Deque<World> queue = new ArrayDeque<>(List.of(initial));
-    while (!queue.isEmpty()) {
-      World world = queue.removeFirst();
+    var visited = new VisitedWorlds();
+    visited.addWorld(initial, /* parentIndex= */ 0);
+    for (int index = 0; index < visited.getCount(); index++) {
+      World world = visited.getWorld(index);
       String violation = world.findViolation();
       if (violation != null) {
-        return new Result(parents.size(), violation + " after " + getTrace(parents, world));
+        return new Result(visited.getCount(), violation + " after " + getTrace(visited, index));
       }
+      int parentIndex = index;
       listSteps(
           world,
           (label, next) -> {
-            if (next.messages().size() <= bounds.messageCount()
-                && parents.putIfAbsent(next, world) == null) {
-              queue.addLast(next);
+            if (next.messages().size() <= bounds.messageCount()) {
+              visited.addWorld(next, parentIndex);
             }
           });
     }
-    return new Result(parents.size(), null);
+    return new Result(visited.getCount(), null);
   }
 
   private void listSteps(World world, BiConsumer<String, World> steps) {
@@ -332,23 +330,19 @@ public final class Explorer {
     return open.toBuilder().setHistory(history).build();
   }
 
-  private List<String> getTrace(Map<World, World> parents, World last) {
+  private List<String> getTrace(VisitedWorlds visited, int lastIndex) {
     List<String> labels = new ArrayList<>();
-    World world = last;
-    for (World parent = parents.get(world);
-        parent != null && !parent.equals(world);
-        parent = parents.get(world)) {
-      World child = world;
+    for (int index = lastIndex; index > 0; index = visited.getParentIndex(index)) {
+      World child = visited.getWorld(index);
       List<String> candidates = new ArrayList<>();
       listSteps(
-          parent,
+          visited.getWorld(visited.getParentIndex(index)),
           (label, next) -> {
             if (next.equals(child)) {
               candidates.add(label);
             }
           });
       labels.addFirst(candidates.getFirst());
-      world = parent;
     }
     return labels;
   }
