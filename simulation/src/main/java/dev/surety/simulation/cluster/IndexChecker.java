@@ -44,7 +44,8 @@ final class IndexChecker {
         if (!stored.hasPreviousOffset()) {
           LaneHead head = LaneHead.of(keys.getStream(), stored);
           heads.add(head.createKey());
-          LaneHead recovered = LaneHead.of(keys.getStream(), state.getOpenObligation(keys, offset));
+          LaneHead recovered =
+              LaneHead.of(keys.getStream(), state.accountForRecovery(keys, offset, stored));
           require(
               !isComplete || head.dueMinute() <= recovered.dueMinute(),
               "index hides a head that a recovery has made due",
