@@ -52,12 +52,30 @@ This is a guess about the provider, but it affects only when calls happen, and `
 | Pause the account | One second of 20 delays 5% of the quiet events |
 | Delay only the lane | That `Retry-After` is capped at a minute, is not shown, and no resume ends it |
 | Lower the target's rate | Under a real account limit, every target would soon have a low rate of its own |
-| **Pause the target at the same rate** | Used. With a moving limit in virtual time, over 93% is used with 1, 2 and 64 targets, and 2.2%, 3.5% and under 2% of calls are throttled |
+| **Pause the target at the same rate** | Used. With a moving limit in virtual time, over 93% is used with 1 to 64 targets, and under 2% of calls are throttled |
 
 ## The adaptive rate
 
 `AdaptiveRate` is that of [the withdrawn features](withdrawn-features.md), whose patch has its comparison. The calls accepted between two throttled ones measure the limit.
 Nodes of 0.3.0 send no `throttled_count`, so each of their reports counts as one. With two of three such nodes, `AdaptiveRateTest` still uses over 93% with under 2% throttled.
+
+### One or two targets
+`AdaptiveRateTest` allowed 4% of throttled calls for them, because "their rates have no configured bound". That was a wrong guess: they had no rate at all. Shorter pauses showed two defects.
+
+1. A throttled call that began within a pause counted for the previous cycle, although a pause at the same rate has none. Each node's 429 extended the pause, so the rate was never lowered.
+2. A target gets its scope at its first refusal, so its measured rate was 2 to 4 a second instead of 100. The other target then took the whole limit, and its 429s kept the first one low.
+
+Two targets share a moving limit, in virtual time. Each cell has the share of the limit used, the share of calls throttled, and the slower target's part of its fair share:
+
+| Build | `Retry-After` of 1 s | 100 ms | None |
+|---|---|---|---|
+| Before | 1.02, 3.5%, 0.98 | 1.01, 43.7%, 0.05 | 0.86, 1.2%, 0.06 |
+| The first cycle can begin within a pause | 0.94, 1.0%, 0.20 | 0.96, 1.7%, 0.65 | 0.86, 1.2%, 0.06 |
+| **Also, a new target's estimate is its provider's rate** | 0.98, 1.2%, 0.71 | 0.98, 1.7%, 0.59 | 0.98, 1.8%, 0.81 |
+| The provider's rate at any age | 0.97, 1.3%, 0.89 | 0.97, 2.1%, 0.96 | 0.98, 2.1%, 0.86 |
+| The row in bold, and any second 429 within 10 s lowers the rate | 0.97, 0.8%, 0.87 | 0.97, 1.8%, 0.92 | 0.96, 1.6%, 0.92 |
+
+The last row is fairer, but by reading it would slow a target for two unrelated 429s. **The cost:** one of eight targets with a real limit of 1 or 5 a second gets 17 to 31 replies of 429 in its first minute, instead of 10 to 19.
 
 ## Due timers
 

@@ -108,7 +108,8 @@ final class AdaptiveRate {
    */
   void recordThrottled(
       long startNs, int count, double configuredPerSecond, double measuredPerSecond, long nowNs) {
-    if (startNs < resumeNs) {
+    // A pause at the same rate ends no cycle, and each throttled call can extend it.
+    if (startNs < resumeNs && last.endPerSecond > 0) {
       last.acceptedCount -= count;
       return;
     }

@@ -2,6 +2,8 @@ package dev.surety.core.schedule;
 
 /** Estimates the events of the last second from the counts of two consecutive seconds. */
 final class RateMeter {
+  static final long HISTORY_NS = 2 * Timing.SECOND_NS;
+
   private long second;
   private int currentCount;
   private int previousCount;

@@ -61,6 +61,7 @@ final class Scope extends TimerQueue.Element {
   final DefaultPermitLimit defaultLimit;
 
   private final RateMeter startMeter = new RateMeter();
+  private final long creationNs;
   private final ArrayDeque<Long> futureTokensNs = new ArrayDeque<>(1);
   private final List<Long> unreportedStartsNs = new ArrayList<>();
   private @Nullable ProviderDefinition definition;
@@ -82,6 +83,7 @@ final class Scope extends TimerQueue.Element {
     health = new ScopeHealth(nowNs);
     users = id.hasTarget() ? null : new ScopeUsers();
     limit = ScopeLimit.of(parent == null ? null : parent.root.definition, id);
+    creationNs = nowNs;
     lastUseNs = nowNs;
   }
 
@@ -226,6 +228,12 @@ final class Scope extends TimerQueue.Element {
     return startMeter.getEventsPerSecond(nowNs);
   }
 
+  /** A target's calls before its first refusal had no scope, so its provider's rate bounds them. */
+  private double estimateStartsPerSecond(long nowNs) {
+    boolean isUnmeasured = id.hasTarget() && nowNs - creationNs < RateMeter.HISTORY_NS;
+    return (isUnmeasured ? root : this).getStartsPerSecond(nowNs);
+  }
+
   /** Returns how many calls this scope allows now. */
   int getAvailableCount(long nowNs, boolean leaseValid) {
     collectDueTokens(nowNs);
@@ -325,7 +333,7 @@ final class Scope extends TimerQueue.Element {
             .setDemandCount(getDemandCount())
             .setTokenCount(getTokenCount())
             .setPrefetch(prefetching)
-            .setStartsPerSecond(getStartsPerSecond(nowNs))
+            .setStartsPerSecond(estimateStartsPerSecond(nowNs))
             .setQueueLength(totalWaiterCount);
     if (parent == null || needsTokens()) { // Otherwise no report would follow when the calls end.
       report.setUnstartedCount(unstartedCount).setInFlightCount(inFlightCount);

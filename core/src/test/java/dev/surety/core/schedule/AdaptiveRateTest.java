@@ -30,6 +30,10 @@ class AdaptiveRateTest extends SchedulingFixture {
     "1000,false,64,0",
     "1000,false,2,0",
     "1000,false,1,0",
+    "100,false,2,0",
+    "0,false,1,0",
+    "0,false,2,0",
+    "0,false,3,0",
     "0,false,64,0",
     "1000,true,64,2",
     "0,true,64,2"
@@ -50,9 +54,13 @@ class AdaptiveRateTest extends SchedulingFixture {
 
     CallLog calls = lanes.log.selectPeriod(start, time.getSeconds());
     assertThat(calls.countCalls(EVIDENCE_KIND_APPLIED) / capacity).isGreaterThan(0.93);
-    // One or two targets get rates of their own, which no configured limit bounds.
-    assertThat(calls.countCalls(EVIDENCE_KIND_THROTTLED))
-        .isLessThan(calls.countCalls() / (targetCount > 2 ? 50 : 25));
+    assertThat(calls.countCalls(EVIDENCE_KIND_THROTTLED)).isLessThan(calls.countCalls() / 50);
+    for (int index = 0; index < targetCount; index++) {
+      String target = "target-" + index;
+      assertThat(calls.filterCalls(call -> call.request().target().equals(target)).countCalls())
+          .as("calls for %s", target)
+          .isGreaterThan(calls.countCalls() / targetCount / 2);
+    }
   }
 
   @Test
