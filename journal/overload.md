@@ -80,4 +80,14 @@ Five times the rate is the producers' schedule, and not what arrives. The single
 
 ## Deploys
 Without priority on the busy machine, one `deploy-storm` resumed in 4.5 s and one `deploy-production` in 9.5 s, with no refused append. Another `deploy-production` was starved, resumed in 26 s, and counted 3,439 refusals.
-Its report does not separate 429 from 503 and timeouts, so their cause is unknown. A log that takes no command for 2 s still refuses appends during a deploy, as it did in 0.3.0.
+Its report did not give their causes. `deploy-production --streams 20000 --cluster-cores 28-29 --load-cores 30-31` reproduces it on the busy machine, with the replies' texts counted:
+
+| Build | Streams | Resume p99, s | 429: the log's queue was 2 s old | 429: a full queue, or a wait of 5 s | 503 and timeouts |
+|---|---|---|---|---|---|
+| Before | 20,000 | 57.6 | 397 | 0 | 265 |
+| Appends wait for a delayed log | 20,000 | 20.4 | 0 | 0 | 0 |
+| The same | 40,000 | 43.0 | 0 | 1,958 | 1,376 |
+
+These are single runs, and the second had more CPU time than the first, so it does not show the gain. `OverloadTest` does, in virtual time.
+The first cause was a defect: the rule of 0.3.0 refused at once when a command had waited 2 s, although the admission queue lets an append wait for 5 s. Appends now wait there, and are refused at once only from 5 s.
+**The cost:** a log that stalls for good gives its first 429 3 s later. The other causes remain. With five JVMs on two cores, leaders change, and an append of the last run took 35 s, which no bounded queue can hide.

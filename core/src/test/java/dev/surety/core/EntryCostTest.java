@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.surety.protocol.Command;
 import dev.surety.protocol.CommandBatch;
-import dev.surety.protocol.ErrorCode;
 import dev.surety.protocol.EvidenceKind;
 import dev.surety.protocol.ListObligationsRequest;
 import dev.surety.protocol.ObligationFilter;
@@ -15,7 +14,6 @@ import dev.surety.protocol.OperatorRequest;
 import dev.surety.protocol.PartitionRequest;
 import dev.surety.protocol.TimerChange;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Predicate;
@@ -127,23 +125,6 @@ class EntryCostTest {
 
     assertThat(page.getSerializedSize()).isBetween(comment.length(), 5 << 20);
     assertThat(page.getNextPageToken()).isNotEmpty();
-  }
-
-  @Test
-  void refusesAppendsWhileTheQueueIsSecondsLong() {
-    fixture.commitsStalled = true;
-    List<ErrorCode> codes = new ArrayList<>();
-    for (int index = 0; index < 6; index++) {
-      PartitionRequest.Builder request = PartitionRequest.newBuilder().setStream("s");
-      request.getAppendBuilder().addEvents(createEvent("" + index, "t"));
-      fixture.partition.handleRequest(
-          request.build(), response -> codes.add(response.getError().getCode()));
-      fixture.advanceTime(Duration.ofSeconds(1));
-    }
-    assertThat(codes).isNotEmpty().containsOnly(ErrorCode.ERROR_CODE_OVERLOADED);
-
-    fixture.resumeCommits();
-    assertThat(fixture.append("s", createEvent("later", "t")).hasAppend()).isTrue();
   }
 
   private List<Long> countCommands(Predicate<Command> isCounted) {

@@ -140,6 +140,32 @@ class OverloadTest {
         .hasSize(1000 - refusals.size());
   }
 
+  /** On starved cores, one round of the log can take that long while new workers catch up. */
+  @Test
+  void refusesNoAppendOfADeployWhileTheLogStallsForLessThanTheLongestWait() {
+    replaceWorker();
+    offerAppendsToStalledLog(45);
+    runCommits(10);
+
+    assertThat(replies).hasSize(eventCount).noneMatch(Reply::refused);
+  }
+
+  /** Three entries are in flight, and the appends of the next 2 s are in the log's queue. */
+  @Test
+  void keepsAppendsOutOfAStalledLogAndRefusesThemAtOnceAfterTheLongestWait() {
+    offerAppendsToStalledLog(120);
+
+    assertThat(replies)
+        .hasSize(120 - 3 - 20)
+        .allMatch(reply -> reply.refused() && reply.latencyMs() <= 5250);
+    assertThat(replies).filteredOn(reply -> reply.latencyMs() == 0).hasSize(120 - 3 - 50);
+    fixture.resumeCommits();
+    assertThat(fixture.entries.stream().flatMap(entry -> entry.getCommandsList().stream()))
+        .filteredOn(Command::hasAppend)
+        .hasSize(3 + 20);
+    assertThat(fixture.append("s", createEvent("later", "t")).hasAppend()).isTrue();
+  }
+
   @Test
   void refusesTheHeaviestStreamAndServesTheOthersAtOnce() {
     for (int step = 0; step < 100; step++) {
@@ -255,6 +281,14 @@ class OverloadTest {
         submitAppend("s" + random.nextInt(20_000));
       }
       runCommits(1);
+    }
+  }
+
+  private void offerAppendsToStalledLog(int appendCount) {
+    fixture.commitsStalled = true;
+    for (int index = 0; index < appendCount; index++) {
+      submitAppend("s" + index);
+      fixture.advanceTime(COMMIT_TIME);
     }
   }
 

@@ -30,6 +30,9 @@ final class AppendQueue {
   /** A client would time out soon after this. */
   private static final long MAX_WAIT_NS = TimeUnit.SECONDS.toNanos(5);
 
+  /** An append cannot be withdrawn from the log's queue, so it waits here beyond this delay. */
+  private static final long MAX_LOG_DELAY_NS = TimeUnit.SECONDS.toNanos(2);
+
   private static final long EXPIRY_INTERVAL_MS = 250;
 
   /** While it yields, the queue submits this much at a time, and then pauses. */
@@ -98,8 +101,8 @@ final class AppendQueue {
   }
 
   void submitAppend(Append append) {
-    if (context.batcher().isQueueDelayed()) {
-      refuseAppend(append, "The partition's log has accepted no write for 2 s");
+    if (context.batcher().getQueueDelayNs() >= MAX_WAIT_NS) {
+      refuseExcess(append);
       return;
     }
     if (waiting.isEmpty()) {
@@ -125,8 +128,13 @@ final class AppendQueue {
     }
   }
 
+  private boolean isLogDelayed() {
+    return context.batcher().getQueueDelayNs() >= MAX_LOG_DELAY_NS;
+  }
+
   private boolean hasRoom() {
     return pauseEnd == null
+        && !isLogDelayed()
         && submittedCostBytes < window.getCostBytes()
         && (submittedCostBytes < YIELDING_WINDOW_BYTES || !yields.getAsBoolean());
   }
@@ -165,6 +173,7 @@ final class AppendQueue {
   /** Appends outstay the target if they came before the rate was known, or if it has fallen. */
   private void expireAppends() {
     isExpiryScheduled = false;
+    submitWaitingAppends(); // The log's delay may have ended without the result of an append.
     long nowNs = context.getMonotonicNs();
     while (!itemsByAge.isEmpty()) {
       FairShare.Item<String, Append> oldest = itemsByAge.firstEntry().getValue();
@@ -178,12 +187,11 @@ final class AppendQueue {
   }
 
   private void refuseExcess(Append append) {
-    refuseAppend(
-        append,
-        "The partition gets more appends than it can process, and this stream has had its share");
-  }
-
-  private void refuseAppend(Append append, String message) {
+    String message =
+        isLogDelayed()
+            ? "Writes have waited over 2 s for the partition's log"
+            : "The partition gets more appends than it can process, and this stream has had its"
+                + " share";
     append.onRefusal.accept(
         RequestError.newBuilder()
             .setCode(ErrorCode.ERROR_CODE_OVERLOADED)

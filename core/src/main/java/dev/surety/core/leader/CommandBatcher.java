@@ -37,7 +37,6 @@ public final class CommandBatcher {
 
   private static final int OVERLOAD_BYTES = 32 << 20;
   private static final int OVERLOAD_COMMAND_COUNT = 32_768;
-  private static final long OVERLOAD_DELAY_NS = 2_000_000_000;
 
   /** Smaller commands are bounded by their count, and skip the shared counter. */
   private static final int MIN_BUDGETED_BYTES = 4 << 10;
@@ -144,9 +143,9 @@ public final class CommandBatcher {
     return queuedBytes >= OVERLOAD_BYTES || queue.size() >= OVERLOAD_COMMAND_COUNT;
   }
 
-  /** Whether a client's command would probably wait past the client's timeout. */
-  public boolean isQueueDelayed() {
-    return queue.computeDelayNs(clock.getMonotonicNs()) >= OVERLOAD_DELAY_NS;
+  /** Returns how long the next command has waited for its entry. */
+  public long getQueueDelayNs() {
+    return queue.computeDelayNs(clock.getMonotonicNs());
   }
 
   /** Whether a full entry is waiting, so that background work should hold back. */
