@@ -12,7 +12,8 @@ Model testers named these. None is reproduced on real processes unless it says s
 | Repin | `providers repin` moves every outdated doubt of an account, also those that began under a secret of another account. A [restore](withheld-work.md) no longer calls for it |
 | Archive | The metadata's rules for it are in no simulation. Aborts do not wait for the check of old images |
 | Workers | By reading: parked streams beyond a leader's budget are not retried while those within it keep failing. Beside a worker of 0.3.0, `auto_retry` is true although the retries wait |
-| Admission | One `deploy-production` on starved cores, which took 26 s, counted 3,439 refused appends. Their cause is not traced |
+| Admission | A deploy on cores so starved that appends wait over 5 s, or leaders change, [still refuses some](overload.md#deploys) |
+| Permits | In one of seven rounds of SIGSTOP, at a load average near 60, `limits__declared_limits_hold_under_faults.py` saw 107 and 64 arrivals in 0.9 s, at limits of 100/s and 60/s. Both providers share one mock, whose stall is the likely but unproved cause |
 | Chaos | Seed 55930762 failed once, because its processes exited on SIGHUP. It was not repeated |
 | Restore | One run of 0.3.0 logged a `RejectedExecutionException` |
 | Effects | Two waits of an idle lane, of 10 s as `throttled` and of 15 s during faults, are not traced. |
