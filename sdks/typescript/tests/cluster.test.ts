@@ -1,4 +1,5 @@
 import assert from 'node:assert/strict';
+import { spawn } from 'node:child_process';
 import { once } from 'node:events';
 import { join } from 'node:path';
 import { after, before, describe, test } from 'node:test';
@@ -17,6 +18,8 @@ import { ProcessorTestKit } from '@surety/sdk/testing';
 import { z } from 'zod';
 import { type Cluster, LAUNCHER, SURETY_HOME, startCluster, stopProcess, waitUntilPasses } from './cluster.ts';
 import { scenarios } from './scenarios.ts';
+
+const EXAMPLE_WORKER = join(SURETY_HOME, 'sdks/typescript/examples/worker');
 
 let cluster: Cluster;
 let client: SuretyClient;
@@ -96,7 +99,7 @@ describe('the test kit agrees with the cluster', { concurrency: true }, () => {
 test('a processor changes language without repeating an effect', async () => {
   const commands = [
     [LAUNCHER, 'worker', ...formatWorkerOptions(), '--processors', join(SURETY_HOME, 'examples/surety-examples.jar')],
-    [join(SURETY_HOME, 'sdks/typescript/examples/worker'), ...formatWorkerOptions()],
+    [EXAMPLE_WORKER, ...formatWorkerOptions()],
   ];
   const listPayloads = () =>
     [...cluster.effects.values()].filter((it) => it.target === 'switch').map((it) => it.payload);
@@ -172,11 +175,23 @@ test('a worker reports an invalid declaration and a wrong token', async () => {
     startWorker([processor], { ...options, tokenFile: undefined, token: 'wrong' }).ready,
     /refuses the token/,
   );
-  const [status] = await once(
-    cluster.startProcess([join(SURETY_HOME, 'sdks/typescript/examples/worker'), '--nodes']),
-    'exit',
-  );
+  const [status] = await once(cluster.startProcess([EXAMPLE_WORKER, '--nodes']), 'exit');
   assert.equal(status, 2);
+});
+
+test('neither the client nor a worker trusts another authority', async () => {
+  const { nodes, tokenFile } = cluster.connection;
+  const distrusting = new SuretyClient({ nodes, tokenFile, retryTimeoutMs: 0, requestTimeoutMs: 120_000 });
+  await assert.rejects(distrusting.read('stream'), /certificate/);
+  const worker = spawn(EXAMPLE_WORKER, ['--nodes', nodes.join(), '--token-file', tokenFile]);
+  let log = '';
+  worker.stderr.on('data', (chunk) => {
+    log += chunk;
+  });
+  await waitUntilPasses(() => assert.match(log, /No connection .*certificate/)).finally(() =>
+    stopProcess(worker, 'SIGKILL'),
+  );
+  assert.doesNotMatch(log, /Connected to/);
 });
 
 test('a refused event fails only its own call', async () => {

@@ -136,6 +136,13 @@ test('a value of another format is replaced only by a migration that has read it
   assert.deepEqual(runHandler(stored, replace), { line: { total: 0 } });
 });
 
+test('a field that the schema renames is declared as removed', () => {
+  const rename = (json: { name?: string }) => ({ sku: json.name, ...json });
+  const key = defineStateKey('line', z.preprocess(rename, Line), { removedFields: ['name'] });
+  const increment = (context: ProcessorState) => context.set(key, { sku: context.get(key)?.sku ?? '', count: 2 });
+  assert.deepEqual(runHandler({ line: { name: 'a', count: 1 } }, increment), { line: { sku: 'a', count: 2 } });
+});
+
 test('a schema that shows every field stores what is set', () => {
   const key = defineStateKey('line', z.looseObject({ sku: z.string() }));
   assert.deepEqual(

@@ -2,7 +2,7 @@
 
 import { isDeepStrictEqual } from 'node:util';
 import { escapeName } from '../field-path.ts';
-import { formatJson, isPlainObject, parseJson } from '../json.ts';
+import { formatJson, isPlainObject, JsonNumber, parseJson } from '../json.ts';
 import type { StateKey } from '../state-key.ts';
 
 type JsonObject = Record<string, unknown>;
@@ -33,7 +33,7 @@ export function mayHaveUnknownFields(json: unknown, value: unknown): boolean {
     }
     return false;
   }
-  if (!isPlainObject(value)) return true;
+  if (!isPlainObject(value)) return !(json instanceof JsonNumber);
   for (const name in json) {
     const member = (json as JsonObject)[name];
     if (member !== null && (!Object.hasOwn(value, name) || mayHaveUnknownFields(member, value[name]))) return true;
@@ -69,7 +69,7 @@ export class UnknownFields {
    * @param isReplaced whether the call has set or removed the key. Otherwise it has only read it
    */
   addStoredValue(key: StateKey<unknown>, json: unknown, isReplaced: boolean): void {
-    const known = parseJson(formatJson(key.schema.encode(key.decodeValue(json))));
+    const known = parseJson(key.formatValue(key.decodeValue(json)));
     for (const node of listNodes(key, known)) {
       const stored = node.location.reduce((parent, step) => (parent as JsonObject | undefined)?.[step], json);
       const names = listNames(node.location);

@@ -3,7 +3,9 @@ package dev.surety.harness.bench;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.surety.harness.bench.Scenario.Control;
+import dev.surety.harness.cluster.ProcessSpec;
 import dev.surety.harness.cluster.Sdk;
+import java.util.Objects;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -79,6 +81,11 @@ public final class BenchCommand implements Callable<Integer> {
     if (scenario.name().equals(ResidentDeployScenario.NAME)
         && !command.commandLine().getParseResult().hasMatchedOption("--nodes")) {
       options.nodeCount = ResidentDeployScenario.NODE_COUNT;
+    }
+    if (!options.getSdk().equals(Sdk.JAVA)
+        && !command.commandLine().getParseResult().hasMatchedOption("--workers")) {
+      Path home = Objects.requireNonNullElse(options.distributionDirectory, ProcessSpec.getHome());
+      options.workerCount = options.getSdk().readWorkerCount(home);
     }
     CoreLayout cores = chooseCores();
 

@@ -1,5 +1,6 @@
 package dev.surety.harness.cluster;
 
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
@@ -13,6 +14,12 @@ public record Sdk(String name) {
 
   public static final String OPTION_DESCRIPTION =
       "The workers' language: java, which is the default, or a directory of sdks/.";
+
+  /** Returns how many worker processes suit a benchmark, if this is not {@link #JAVA}. */
+  public int readWorkerCount(Path home) throws IOException {
+    Path file = findWorkerProgram(home).resolveSibling("worker-count");
+    return Integer.parseInt(Files.readString(file).strip());
+  }
 
   /** Throws {@link ClusterException} if the distribution at {@code home} lacks the program. */
   Path findWorkerProgram(Path home) {
