@@ -45,7 +45,10 @@ final class BenchOptions {
   @Option(names = "--nodes", paramLabel = "COUNT", description = "Node count.")
   int nodeCount = 3;
 
-  @Option(names = "--workers", paramLabel = "COUNT", description = "Worker count. Another --sdk has its own default.")
+  @Option(
+      names = "--workers",
+      paramLabel = "COUNT",
+      description = "Worker count. Another --sdk has its own default.")
   int workerCount = 2;
 
   @Option(names = "--sdk", paramLabel = "LANGUAGE", description = Sdk.OPTION_DESCRIPTION)
