@@ -4,6 +4,7 @@ import { CHANGE_EVENT, closeDialog } from './actions.js';
 import { ApiError, hasToken, setToken } from './api.js';
 import { formatDuration } from './chart.js';
 import { createElement, createHash, formatError } from './dom.js';
+import { renderErasures } from './erasures.js';
 import {
   renderAccounts,
   renderAttention,
@@ -32,6 +33,7 @@ const VIEWS = new Map([
   ['#/stream', renderStream],
   ['#/streams', renderStreams],
   ['#/usage', renderUsage],
+  ['#/erasures', renderErasures],
   ['#/outcomes', renderOutcomes],
   ['#/accounts', renderAccounts],
 ]);

@@ -198,6 +198,17 @@ declare global {
   }
 }
 
+export interface Erasure {
+  erasure_id: string;
+  erased_at: string;
+  operator: string;
+  state: string;
+  record_count: number;
+  pending_nodes: string[];
+  archive_state: string;
+  archive_expires_at: string | null;
+}
+
 export interface UsageRates {
   events_per_second: number;
   bytes_per_second: number;

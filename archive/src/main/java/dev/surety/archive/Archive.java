@@ -221,6 +221,16 @@ public final class Archive implements AutoCloseable {
       ByteString attributes,
       boolean reusesChunks)
       throws IOException {
+    Base header =
+        Base.newBuilder().setGroup(group).setIndex(index).setAttributes(attributes).build();
+    return uploadBase(history, header, directory, reusesChunks);
+  }
+
+  /** Like the other overload, with a {@code header} that lacks only the time and the files. */
+  public Base uploadBase(History history, Base header, Path directory, boolean reusesChunks)
+      throws IOException {
+    int group = header.getGroup();
+    long index = header.getIndex();
     long minIndex =
         Math.max(1, history.getCutsOrDefault(group, Cut.getDefaultInstance()).getIndex());
     if (index < minIndex || !history.getGroupsList().contains(group)) {
@@ -228,15 +238,9 @@ public final class Archive implements AutoCloseable {
           "expected a group in %s and an index from %d, actual group %d and index %d"
               .formatted(history.getGroupsList(), minIndex, group, index));
     }
-    Base header =
-        Base.newBuilder()
-            .setGroup(group)
-            .setIndex(index)
-            .setTimeMs(context.clock().millis())
-            .setAttributes(attributes)
-            .build();
+    Base dated = header.toBuilder().setTimeMs(context.clock().millis()).build();
     return new BaseSnapshots(context)
-        .uploadBase(wrapHistory(history), header, directory, reusesChunks);
+        .uploadBase(wrapHistory(history), dated, directory, reusesChunks);
   }
 
   /** Returns the base of {@code group} with the highest index in {@code history} itself. */
@@ -315,6 +319,31 @@ public final class Archive implements AutoCloseable {
   public long deleteExpired(History history, Instant earliestTime) throws IOException {
     return new RetentionCleaner(context, wrapHistory(history))
         .deleteExpired(earliestTime.toEpochMilli());
+  }
+
+  /**
+   * Returns the lowest purge number of the bases in {@code history}, or 0 if it has deleted
+   * nothing. After {@link #deleteExpired}, the archive has no object from before those bases.
+   */
+  public long findPurgeNumber(History history) throws IOException {
+    StoredHistory stored = wrapHistory(history);
+    if (stored.readRetention().sequence() == 0) {
+      return 0;
+    }
+    List<String> keys = new ArrayList<>();
+    for (int group : history.getGroupsList()) {
+      keys.addAll(stored.listBaseKeys(group, 0, Long.MAX_VALUE));
+    }
+    return context
+        .mapConcurrently(
+            keys, key -> context.readObject(key, ContentCase.BASE).getBase().getPurgeNumber())
+        .stream()
+        .min(Long::compare)
+        .orElse(0L);
+  }
+
+  public ErasureLists getErasureLists() {
+    return new ErasureLists(context);
   }
 
   /** Returns the time before which the retention of {@code history} has deleted, if it has. */

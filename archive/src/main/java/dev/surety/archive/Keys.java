@@ -5,6 +5,7 @@ import java.util.regex.Pattern;
 /** The layout of an archive, which docs/storage-format.md describes. */
 final class Keys {
   static final String HISTORIES = "histories/";
+  static final String ERASURES = "erasures/";
   static final String REUSED_CHUNKS_NAME = "reused";
 
   private static final Pattern BASE_NAME = Pattern.compile("[0-9]{1,18}-[\\w-]+/?");
@@ -37,6 +38,10 @@ final class Keys {
 
   static String getChunksPrefix(long history, int group) {
     return formatNumber(history) + "/chunks/" + group + "/";
+  }
+
+  static String getErasuresPrefix(long history, int group) {
+    return ERASURES + formatNumber(history) + "/" + group + "/";
   }
 
   static String formatNumber(long number) {

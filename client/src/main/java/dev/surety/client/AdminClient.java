@@ -371,6 +371,29 @@ public final class AdminClient {
     return transport.fetchJson(Request.create("DELETE", "cluster", "members", id));
   }
 
+  /**
+   * Erases {@code stream} for good, and returns the erasure's status. Every later request for that
+   * name gets 410. Repeating the call is harmless.
+   *
+   * @param force also discards unprocessed events, unresolved outcomes and pending cleanup calls
+   */
+  public JsonNode eraseStream(String stream, boolean force) {
+    return transport.fetchJson(
+        Request.create("DELETE", "streams", stream).withQuery("force", force));
+  }
+
+  /** The state is "complete" once no node has a byte of {@code stream}. */
+  public JsonNode getErasure(String stream) {
+    return transport.fetchJson(Request.createForStream("GET", stream, "erasure"));
+  }
+
+  /** Returns the statuses of the newest {@code limit} erasures, at most 1,000, newest first. */
+  public JsonNode listErasures(int limit) {
+    return transport
+        .fetchJson(Request.create("GET", "erasures").withQuery("limit", limit))
+        .required("erasures");
+  }
+
   public JsonNode getArchive() {
     return transport.fetchJson(Request.create("GET", "archive"));
   }

@@ -11,7 +11,14 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Commands about whole streams. */
-@Command(name = "streams", description = "List streams, and find the heaviest.")
+@Command(
+    name = "streams",
+    description = "List and erase streams, and find the heaviest.",
+    subcommands = {
+      ErasureCommands.Erase.class,
+      ErasureCommands.Show.class,
+      ErasureCommands.ListAll.class
+    })
 public final class StreamsCommand {
   @Command(name = "list", description = "List the streams that the token may read, unsorted.")
   void listStreams(

@@ -88,6 +88,10 @@ public final class ArchiveRules {
           .getArchiveBuilder()
           .setCheckedStartCount(
               Math.max(settings.getCheckedStartCount(), command.getCheckedStartCount()));
+    } else if (command.hasPurge()) {
+      PurgeRounds.applyStep(state.getArchiveBuilder(), command.getPurge());
+    } else if (command.hasFinishedPurgeNumber()) {
+      PurgeRounds.finishRounds(state.getArchiveBuilder(), command.getFinishedPurgeNumber());
     } else if (settings.getHistoryNumber() == 0) {
       state.getArchiveBuilder().setHistoryNumber(command.getHistoryNumber()).clearEnded();
     } else if (command.getStartBarrier()) {
@@ -114,6 +118,7 @@ public final class ArchiveRules {
               "recovery-%s-%s"
                   .formatted(configuration.getRecoveryCount(), configuration.getRecoveryId()))
           .clearHistoryNumber()
+          .clearPurges()
           .clearExactFromMs();
       markStartsChecked(state);
     }

@@ -17,7 +17,6 @@ import dev.surety.protocol.StreamUsage;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.LongStream;
 
 /** Erases streams, and reads their tombstones. */
 final class ErasureRequests {
@@ -61,10 +60,8 @@ final class ErasureRequests {
     long count = erasures.getProgress().getErasedCount();
     long firstNumber =
         request.getFromNumber() > 0 ? request.getFromNumber() : Math.max(1, count - limit + 1);
-    ErasurePage.Builder page = ErasurePage.newBuilder();
-    LongStream.rangeClosed(firstNumber, count)
-        .limit(limit)
-        .forEach(number -> page.addErasures(erasures.getErasure(number)));
+    ErasurePage.Builder page =
+        ErasurePage.newBuilder().addAllErasures(erasures.listErasures(firstNumber, limit));
     return PartitionResponse.newBuilder().setErasures(page).build();
   }
 

@@ -9,6 +9,8 @@ import dev.surety.protocol.ErasureIds;
 import dev.surety.protocol.ErasureProgress;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** A partition's tombstones of erased streams, and the progress of their deletion. */
@@ -55,6 +57,13 @@ public final class Erasures {
     BytesValue id = store.get(createIdKey(number), BytesValue.parser());
     return PartitionState.requireStored(
         id == null ? null : findErasure(id.getValue()), "erasure", number);
+  }
+
+  public List<Erasure> listErasures(long firstNumber, int limit) {
+    return LongStream.rangeClosed(firstNumber, progress.getErasedCount())
+        .limit(limit)
+        .mapToObj(this::getErasure)
+        .toList();
   }
 
   /** Stores the tombstone under the next number, and returns that. */

@@ -41,6 +41,12 @@ public final class ProcessSpec {
     return this;
   }
 
+  /** Adds or removes an option that has no value. */
+  public ProcessSpec setFlag(String name, boolean isSet) {
+    arguments.remove(name);
+    return isSet ? addArguments(List.of(name)) : this;
+  }
+
   public ProcessSpec addArguments(List<String> values) {
     arguments.addAll(values);
     return this;

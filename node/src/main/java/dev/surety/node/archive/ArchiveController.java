@@ -4,14 +4,15 @@ import dev.surety.archive.Archive;
 import dev.surety.archive.proto.History;
 import dev.surety.core.metadata.ArchiveRules;
 import dev.surety.core.metadata.Groups;
+import dev.surety.core.metadata.PurgeRounds;
 import dev.surety.node.MetadataService;
 import dev.surety.protocol.AdvanceArchive;
+import dev.surety.protocol.ArchivePurge;
 import dev.surety.protocol.ArchiveSettings;
 import dev.surety.protocol.ClusterConfiguration;
 import dev.surety.protocol.ClusterMetadata;
 import dev.surety.protocol.MetadataCommand;
 import java.io.IOException;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -26,14 +27,13 @@ import org.slf4j.LoggerFactory;
  */
 final class ArchiveController {
   private static final Logger LOG = LoggerFactory.getLogger(ArchiveController.class);
-  private static final Duration MAX_DELETION_INTERVAL = Duration.ofMinutes(10);
 
   private final Archive archive;
   private final MetadataService metadata;
   private final BackgroundTask<History> historyTask;
   private final BackgroundTask<Long> deletionTask;
   private CompletableFuture<?> submission = CompletableFuture.completedFuture(null);
-  private long nextDeletionMs;
+  private long lastDeletionMs;
 
   ArchiveController(Archive archive, MetadataService metadata, ExecutorService executor) {
     this.archive = archive;
@@ -70,8 +70,14 @@ final class ArchiveController {
                 ? step.setCheckedStartCount(configuration.getUnprovedStartCount())
                 : step.setExactFromMs(nowMs));
       }
-    } else if (history != null && nowMs >= nextDeletionMs) {
-      deleteExpired(history, settings.getRetentionMs(), nowMs);
+    } else if (history != null) {
+      ArchivePurge purge = PurgeRounds.planStep(settings, status.getAllProgress(), nowMs);
+      if (purge != null) {
+        submitStep(step.setPurge(purge));
+      } else if (nowMs - lastDeletionMs >= PurgeRounds.getDeletionIntervalMs(settings)
+          || deletionTask.isRunning()) {
+        deleteExpired(history, settings, nowMs);
+      }
     }
   }
 
@@ -96,16 +102,28 @@ final class ArchiveController {
         known.getConfiguration().getClusterId(), Groups.listGroups(known), requestId);
   }
 
-  private void deleteExpired(History history, long retentionMs, long nowMs) {
-    Long count =
-        deletionTask.pollResult(
-            () -> archive.deleteExpired(history, Instant.ofEpochMilli(nowMs - retentionMs)));
+  private void deleteExpired(History history, ArchiveSettings settings, long nowMs) {
+    Long purgeNumber = deletionTask.pollResult(() -> deleteObjects(history, settings, nowMs));
     if (!deletionTask.isRunning()) {
-      nextDeletionMs = nowMs + Math.min(retentionMs, MAX_DELETION_INTERVAL.toMillis());
+      lastDeletionMs = nowMs;
     }
-    if (count != null && count > 0) {
+    if (purgeNumber != null && purgeNumber > settings.getPurges().getFinished().getNumber()) {
+      submitStep(
+          AdvanceArchive.newBuilder()
+              .setRequestId(settings.getRequestId())
+              .setFinishedPurgeNumber(purgeNumber));
+    }
+  }
+
+  /** Returns the last round of purges that has finished, or 0 if none is pending. */
+  private long deleteObjects(History history, ArchiveSettings settings, long nowMs)
+      throws IOException {
+    long count =
+        archive.deleteExpired(history, Instant.ofEpochMilli(nowMs - settings.getRetentionMs()));
+    if (count > 0) {
       LOG.atInfo().addKeyValue("count", count).log("Deleted expired objects of the archive");
     }
+    return settings.getPurges().getPendingCount() == 0 ? 0 : archive.findPurgeNumber(history);
   }
 
   private void submitStep(AdvanceArchive.Builder step) {

@@ -166,6 +166,8 @@ public final class ArchiveRestorer implements ControllerRunner.Creator, AutoClos
       // A restore that cannot succeed fences nothing.
       ArchivedGroups groups = archive.verifyBases(until, ArchivedGroups::readGroups);
       checkPartitionCount(groups.plan());
+      long newestNumber = Objects.requireNonNull(archive.findNewestHistory()).getNumber();
+      var _ = ArchivedErasures.readMissing(archive, groups.plan(), newestNumber);
       History history =
           source.getTestCopy()
               ? groups.plan()

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * What the reachable nodes report about the current history.
@@ -46,6 +47,12 @@ public record ArchiveStatus(
 
   public GroupProgress getProgress(int group) {
     return groups.getOrDefault(group, GroupProgress.getDefaultInstance());
+  }
+
+  /** Also has the groups without a reachable leader. */
+  Map<Integer, GroupProgress> getAllProgress() {
+    return Groups.listGroups(metadata).stream()
+        .collect(Collectors.toMap(group -> group, this::getProgress));
   }
 
   boolean holdsForAllGroups(Predicate<GroupProgress> condition) {

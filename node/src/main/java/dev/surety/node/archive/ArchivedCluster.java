@@ -17,7 +17,7 @@ import java.util.Objects;
 /**
  * The cluster as a history's cuts describe it.
  *
- * @param metadata has the newest configuration of any group
+ * @param metadata has the newest configuration of any group, and the erasures to repeat
  * @param lossReason why a restore to these cuts loses history, or empty
  * @param nextRecoveryCount for the restore
  * @param datedHistory the plan, with the end times on which the operator decides
@@ -43,8 +43,12 @@ public record ArchivedCluster(
             : Objects.requireNonNull(archive.findNewestHistory()).getNumber();
     // Each history that the archived metadata does not know may have used one more count.
     long usedCount = metadata.getConfiguration().getRecoveryCount() + newestNumber - recordedNumber;
+    ClusterConfiguration.Builder configuration =
+        newest.toBuilder()
+            .clearRestoredErasures()
+            .putAllRestoredErasures(ArchivedErasures.readMissing(archive, plan, newestNumber));
     return new ArchivedCluster(
-        metadata.setConfiguration(newest).build(),
+        metadata.setConfiguration(configuration).build(),
         findLossReason(archive, plan, recordedNumber, configurations),
         Math.toIntExact(Math.max(usedCount, newest.getRecoveryCount()) + 1),
         inheritEndTimes(archive, plan, archived));

@@ -7,6 +7,7 @@ import dev.surety.archive.proto.Entry;
 import dev.surety.core.metadata.Groups;
 import dev.surety.node.MetadataService;
 import dev.surety.node.Replica;
+import dev.surety.protocol.ArchiveSettings;
 import dev.surety.protocol.ClusterConfiguration;
 import dev.surety.protocol.GroupProgress;
 import dev.surety.protocol.ReplicaStatus;
@@ -48,6 +49,7 @@ final class GroupUploader {
   private final Replica replica;
   private final ReplicatedLog log;
   private final UploadBacklog backlog;
+  private final ErasureUploader erasures;
   private final BackgroundTask<LogCheck.Result> checkTask;
   private final BackgroundTask<Base> baseTask;
   private ReplicaStatus status = ReplicaStatus.getDefaultInstance();
@@ -75,6 +77,7 @@ final class GroupUploader {
       ReplicatedLog log,
       long inheritedLagMs) {
     backlog = new UploadBacklog(inheritedLagMs);
+    erasures = new ErasureUploader(group, replica, dependencies.executor());
     this.dependencies = dependencies;
     this.group = group;
     this.term = term;
@@ -165,8 +168,11 @@ final class GroupUploader {
       replica.reportArchived(term, archivedIndex, uploads.lastStartNs());
     }
     backlog.recordArchived(archivedIndex);
-    if (baseTask.isRunning() || isBaseDue(configuration, nowMs)) {
-      Base base = baseTask.pollResult(() -> uploadBase(session));
+    erasures.runPending(session, status, archivedIndex);
+    ArchiveSettings settings = dependencies.metadata().getMetadata().getArchive();
+    if (baseTask.isRunning() || isBaseDue(configuration, settings, nowMs)) {
+      long purgeNumber = erasures.getPurgeNumber(settings);
+      Base base = baseTask.pollResult(() -> uploadBase(session, purgeNumber));
       if (base != null) {
         session.writer().markArchived(group, base.getIndex());
         session.writer().requestUpload();
@@ -179,7 +185,8 @@ final class GroupUploader {
   }
 
   GroupProgress getProgress(long nowNs) {
-    return GroupProgress.newBuilder()
+    return erasures
+        .describeProgress()
         .setArchivedIndex(archivedIndex)
         .setArchivedVersion(backlog.getArchivedVersion())
         .setLagMs(backlog.getLagMs(nowNs))
@@ -192,12 +199,13 @@ final class GroupUploader {
   }
 
   String getError() {
-    return nextIndex == 0 ? checkTask.getError() : baseTask.getError();
+    return nextIndex == 0 ? checkTask.getError() : baseTask.getError() + erasures.getError();
   }
 
   void stopUploads() {
     checkTask.cancelWork();
     baseTask.cancelWork();
+    erasures.stopUploads();
     replica.reportArchived(term, 0, Long.MIN_VALUE);
   }
 
@@ -235,26 +243,30 @@ final class GroupUploader {
   }
 
   /** A base waits for the newest configuration, so that it has the newest feature version. */
-  private boolean isBaseDue(ClusterConfiguration configuration, long nowMs) {
+  private boolean isBaseDue(
+      ClusterConfiguration configuration, ArchiveSettings settings, long nowMs) {
     return gapEndIndex >= 0
         || (status.getConfigurationVersion() >= configuration.getVersion()
+            && erasures.isRewritten(settings)
             && (nowMs - baseTimeMs >= BASE_INTERVAL.toMillis()
+                || erasures.isBaseDue(settings)
                 || baseFeatureVersion < configuration.getFeatureVersion()
                 || logBytesSinceBase
                     >= Math.max(MIN_LOG_BYTES_PER_BASE, status.getStoredBytes() / 4)));
   }
 
-  private Base uploadBase(ArchiveSession session)
+  private Base uploadBase(ArchiveSession session, long purgeNumber)
       throws IOException, InterruptedException, ExecutionException {
     if (group == Groups.METADATA) {
       // This commits an entry. An idle group's base would otherwise have the index of the last.
       dependencies.metadata().readCurrentMetadata().get();
     }
-    return dependencies.transfers().uploadBase(session, group, log);
+    return dependencies.transfers().uploadBase(session, group, log, purgeNumber);
   }
 
   private void recordBase(Base base) throws IOException {
     baseTimeMs = base.getTimeMs();
+    erasures.recordBase(base);
     baseFeatureVersion = ClusterConfiguration.parseFrom(base.getAttributes()).getFeatureVersion();
     logBytesSinceBase = 0;
   }

@@ -48,7 +48,7 @@ public final class SnapshotTransfers {
   }
 
   /** Uploads the state of {@code log}, with its configuration as the base's attributes. */
-  Base uploadBase(ArchiveSession session, int group, ReplicatedLog log)
+  Base uploadBase(ArchiveSession session, int group, ReplicatedLog log, long purgeNumber)
       throws IOException, InterruptedException, ExecutionException {
     Path transfer = startTransfer();
     Path snapshot = transfer.resolve("base");
@@ -66,15 +66,16 @@ public final class SnapshotTransfers {
           configuration = machine.getState().getConfiguration();
         }
       }
+      Base header =
+          Base.newBuilder()
+              .setGroup(group)
+              .setIndex(index + session.getIndexOffset(group))
+              .setAttributes(configuration.toByteString())
+              .setPurgeNumber(purgeNumber)
+              .build();
       return session
           .archive()
-          .uploadBase(
-              session.history(),
-              group,
-              index + session.getIndexOffset(group),
-              snapshot,
-              configuration.toByteString(),
-              /* reusesChunks= */ true);
+          .uploadBase(session.history(), header, snapshot, /* reusesChunks= */ true);
     } finally {
       // After an interrupt the export still runs, and its replica fails if a write does.
       var _ = export.whenComplete((_, _) -> deleteTransfer(transfer));

@@ -12,6 +12,7 @@ import dev.surety.protocol.ControlStatus;
 import dev.surety.protocol.Member;
 import dev.surety.protocol.NodeStatus;
 import dev.surety.protocol.ProcessorDefinition;
+import dev.surety.protocol.PurgedGenerations;
 import dev.surety.protocol.ReplicaStatus;
 import dev.surety.protocol.SurvivorDisk;
 import dev.surety.protocol.WorkerStatus;
@@ -45,6 +46,7 @@ public final class NodeHealth implements StatusService {
   private volatile Map<String, String> sickReasons = Map.of();
   private volatile @Nullable SurvivorDisk survivorDisk;
   private volatile @Nullable ArchiveProgress archiveProgress;
+  private volatile PurgedGenerations purged = PurgedGenerations.getDefaultInstance();
   private volatile boolean isRecoveryUnfinished;
   private volatile Set<Integer> partitionsWithoutQuorum = Set.of();
   private volatile boolean hasServed;
@@ -110,6 +112,10 @@ public final class NodeHealth implements StatusService {
 
   public void setArchiveProgress(@Nullable ArchiveProgress progress) {
     archiveProgress = progress;
+  }
+
+  public void setPurged(PurgedGenerations generations) {
+    purged = generations;
   }
 
   public void setRecoveryUnfinished(boolean isUnfinished) {
@@ -200,6 +206,7 @@ public final class NodeHealth implements StatusService {
             .setDiskSpareBytes(disk.getSpareBytes())
             .setDiskFull(disk.isFull())
             .setScrubbedAtMs(scrubber.getFinishedAtMs())
+            .setPurged(purged)
             .setRebuildCount(replicas.getRebuildCount())
             .setClockOffsetMs(clock.getLocalOffsetMs())
             .setClockOutlier(clock.isOutlier())

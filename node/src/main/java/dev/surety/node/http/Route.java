@@ -55,7 +55,8 @@ public record Route(
     return new Route(HttpMethod.PUT, template, access, List.of(query), handler);
   }
 
-  public static Route delete(String template, Access access, Consumer<Exchange> handler) {
-    return new Route(HttpMethod.DELETE, template, access, List.of(), handler);
+  public static Route delete(
+      String template, Access access, Consumer<Exchange> handler, String... query) {
+    return new Route(HttpMethod.DELETE, template, access, List.of(query), handler);
   }
 }

@@ -8,12 +8,16 @@ import dev.surety.core.port.ArchivedLog;
 import dev.surety.core.port.LanePriority;
 import dev.surety.core.port.LeaderLog;
 import dev.surety.node.ScrubbedReplica;
+import dev.surety.node.erasure.PurgedReplica;
 import dev.surety.node.storage.CorruptStateException;
 import dev.surety.node.storage.RocksResources;
 import dev.surety.node.storage.RocksStore;
 import dev.surety.node.storage.SnapshotFiles;
 import dev.surety.node.storage.StorageFiles;
+import dev.surety.node.storage.StoreRewriter;
 import dev.surety.protocol.CommandBatch;
+import dev.surety.protocol.Erasure;
+import dev.surety.protocol.ErasureProgress;
 import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.FlushedChanges;
 import dev.surety.protocol.ReplicaStatus;
@@ -37,7 +41,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Connects a partition to its replicated log and its database. */
-final class PartitionReplica implements ScrubbedReplica {
+final class PartitionReplica implements ScrubbedReplica, PurgedReplica {
   private static final Logger LOG = LoggerFactory.getLogger(PartitionReplica.class);
 
   /** The log delivers nothing while this much waits to be applied. */
@@ -64,6 +68,7 @@ final class PartitionReplica implements ScrubbedReplica {
   private volatile @Nullable RocksStore store;
   private volatile long receivedIndex;
   private volatile long configurationVersion;
+  private volatile ErasureProgress erasures = ErasureProgress.getDefaultInstance();
   private volatile long leadingTerm;
 
   // These belong to the partition's thread. A replica may be elected before it has its log.
@@ -123,6 +128,32 @@ final class PartitionReplica implements ScrubbedReplica {
   }
 
   @Override
+  public CompletableFuture<FlushedStore> flushStore() {
+    return runtime.callTask(
+        partition -> {
+          StoreRewriter rewriter = getAttachedStore().getRewriter();
+          partition.flushChanges();
+          return new FlushedStore(
+              rewriter, partition.getState().getErasures().getProgress().getGeneration());
+        });
+  }
+
+  @Override
+  public @Nullable StoreRewriter findRewriter() {
+    RocksStore current = store;
+    return current == null ? null : current.getRewriter();
+  }
+
+  @Override
+  public CompletableFuture<List<Erasure>> listErasures(long firstNumber, int limit) {
+    return runtime.callTask(
+        partition -> {
+          var _ = getAttachedStore();
+          return partition.getState().getErasures().listErasures(firstNumber, limit);
+        });
+  }
+
+  @Override
   public void attachLog(ReplicatedLog opened) {
     runtime.postTask(
         partition -> {
@@ -144,6 +175,10 @@ final class PartitionReplica implements ScrubbedReplica {
         .setCommandCount(commandCount.get())
         .setConfigurationVersion(configurationVersion) // First, so that the index includes it.
         .setAppliedIndex(receivedIndex)
+        .setErasedCount(erasures.getErasedCount())
+        .setPurgeGeneration(erasures.getGeneration())
+        .setRewrittenGeneration(
+            current == null ? 0 : current.getRewriter().getRewrittenGeneration())
         .setStoredBytes(current == null ? 0 : current.getStoredBytes());
   }
 
@@ -315,6 +350,7 @@ final class PartitionReplica implements ScrubbedReplica {
   /** Called on the partition's thread after each burst of tasks. */
   void recordProgress(Partition partition) {
     receivedIndex = partition.getReceivedIndex();
+    erasures = partition.getState().getErasures().getProgress();
     long version = partition.getConfiguration().getVersion();
     if (version != configurationVersion) {
       configurationVersion = version;

@@ -22,6 +22,7 @@ import dev.surety.node.http.obligation.ObligationRoutes;
 import dev.surety.node.http.obligation.RecoveryRoutes;
 import dev.surety.node.http.provider.ConfigurationRoutes;
 import dev.surety.node.http.provider.ProviderRoutes;
+import dev.surety.node.http.stream.ErasureRoutes;
 import dev.surety.node.http.stream.EventRoutes;
 import dev.surety.node.http.stream.MultiAppendRoute;
 import dev.surety.node.http.stream.StreamRoutes;
@@ -60,6 +61,7 @@ public final class ApiServer implements AutoCloseable {
     routes.addAll(new ObligationRoutes(api).listRoutes());
     routes.addAll(new StreamRoutes(api).listRoutes());
     routes.add(new UsageRoute(api).createRoute());
+    routes.addAll(new ErasureRoutes(api).listRoutes());
     routes.addAll(new ProcessorRoutes(api).listRoutes());
     routes.addAll(new ConfigurationRoutes(api).listRoutes());
     routes.addAll(new RecoveryRoutes(api).listRoutes());

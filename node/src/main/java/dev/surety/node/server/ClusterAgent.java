@@ -36,6 +36,7 @@ import dev.surety.node.cluster.RegistrationUpdater;
 import dev.surety.node.cluster.ReplicaSet;
 import dev.surety.node.cluster.Scrubber;
 import dev.surety.node.cluster.UpgradeStatus;
+import dev.surety.node.erasure.FilePurger;
 import dev.surety.node.partition.EventLoops;
 import dev.surety.node.partition.EvidenceFile;
 import dev.surety.node.partition.LocalPartitions;
@@ -115,6 +116,7 @@ public final class ClusterAgent implements AutoCloseable {
   private final MetadataCopy copy;
   private final ReplicaSet replicas;
   private final Scrubber scrubber;
+  private final FilePurger purger;
   private final MetadataClient metadata;
   private final NodeHealth health;
   private final Gossiper gossiper;
@@ -249,6 +251,10 @@ public final class ClusterAgent implements AutoCloseable {
     restorer = new ArchiveRestorer(options, raft, view, transfers, failures);
     archive = new ArchiveAgent(nodeId, clock, metadata, view, replicas, transfers, failures);
     raft.setRetention(archive::getRetainedIndex);
+    purger =
+        new FilePurger(
+            new FilePurger.Dependencies(
+                directory, disk, raft, replicas, view, router, evidenceFile::listRequests));
     controller =
         new ControllerRunner(
             options.createControllerOptions(), view, metadata, replicas, health, restorer);
@@ -307,6 +313,7 @@ public final class ClusterAgent implements AutoCloseable {
     repeatTask(supervisorThread, SUPERVISE_INTERVAL, this::superviseNode);
     repeatTask(controllerThread, ClusterController.INTERVAL, this::runController);
     scrubber.start();
+    purger.start(health::setPurged);
     archive.start(health::setArchiveProgress, this::requestGossip);
   }
 
@@ -359,6 +366,7 @@ public final class ClusterAgent implements AutoCloseable {
     supervisorThread.close();
     controllerThread.close();
     scrubber.close();
+    purger.close();
     restorer.close();
     archive.close();
     replicas.close();

@@ -66,7 +66,7 @@ public final class DataDirectory implements AutoCloseable {
         acquireLock(root, channel);
         checkIdentity(root, nodeId);
         denyOtherUsers(root);
-        Files.createDirectories(root.resolve("state"));
+        deleteLeftovers(Files.createDirectories(root.resolve("state")));
         return new DataDirectory(root, channel);
       } catch (IOException e) {
         channel.close();
@@ -104,6 +104,11 @@ public final class DataDirectory implements AutoCloseable {
     return root.resolve("recovery");
   }
 
+  /** Returns the file that records which erasures have left the log. */
+  public Path getPurgeFile() {
+    return root.resolve("purged");
+  }
+
   /** Returns the file with the last confirmed time. */
   public Path getClockFile() {
     return root.resolve("clock");
@@ -122,6 +127,15 @@ public final class DataDirectory implements AutoCloseable {
   @Override
   public void close() throws IOException {
     lockChannel.close();
+  }
+
+  /** What a crash has left of a database can have data that is erased later. */
+  private static void deleteLeftovers(Path stateDirectory) throws IOException {
+    for (Path path : DurableFiles.listDirectory(stateDirectory)) {
+      if (path.getFileName().toString().matches(".*\\.(deleted|new|checkpoint)")) {
+        DurableFiles.deleteRecursively(path);
+      }
+    }
   }
 
   private static void checkContents(Path root) throws IOException {

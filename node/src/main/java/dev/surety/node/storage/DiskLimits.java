@@ -5,7 +5,7 @@ import dev.surety.raft.SnapshotPolicy;
 /** The limits that follow from the size of the file system of the data directory. */
 public record DiskLimits(long totalBytes) {
   /** Returns the free space below which the disk counts as full. */
-  long getMinFreeBytes() {
+  public long getMinFreeBytes() {
     return Math.min(512L << 20, totalBytes / 4);
   }
 

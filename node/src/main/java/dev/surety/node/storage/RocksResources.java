@@ -98,8 +98,11 @@ public final class RocksResources implements AutoCloseable {
     memtableBytes = disk.getMemtableBytes();
     cache = new LRUCache(memoryBytes, /* numShardBits= */ 4, false, /* highPriPoolRatio= */ 0.5);
     writeBuffers = new WriteBufferManager(disk.limitMemtables(memoryBytes / 2), cache);
+    var manifestProperties = new Properties(); // The option has no setter in Java.
+    manifestProperties.setProperty("max_manifest_space_amp_pct", "100");
     databaseOptions =
-        new DBOptions()
+        DBOptions.getDBOptionsFromProps(manifestProperties)
+            .setMaxManifestFileSize(StoreRewriter.MAX_MANIFEST_BYTES)
             .setCreateIfMissing(true)
             .setCreateMissingColumnFamilies(true)
             // Without a write-ahead log, only this keeps the column families at one applied index.

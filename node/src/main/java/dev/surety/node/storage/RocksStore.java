@@ -3,6 +3,7 @@ package dev.surety.node.storage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
+import dev.surety.archive.proto.Entry;
 import dev.surety.core.store.BaseStore;
 import dev.surety.core.store.ChangeSet;
 import dev.surety.core.store.Key;
@@ -64,6 +65,7 @@ public final class RocksStore implements BaseStore, AutoCloseable {
   private final RocksDB database;
   private final ColumnFamilies families;
   private final ChangeWriter changeWriter;
+  private final StoreRewriter rewriter;
   private final ScheduledThreadPoolExecutor writer;
   private final FileVerifier verifier = new FileVerifier();
   private int queuedWriteCount;
@@ -103,6 +105,8 @@ public final class RocksStore implements BaseStore, AutoCloseable {
             1, Thread.ofPlatform().name("store-" + directory.getFileName()).daemon().factory());
     writer.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
     writer.setRemoveOnCancelPolicy(true);
+    rewriter =
+        new StoreRewriter(directory, database, families.listAll(), resources.writeOptions, writer);
     RocksDBException openError = opened.writeError();
     if (openError != null) {
       // As after a failed flush, the writes wait for space, and the store then stops.
@@ -268,6 +272,10 @@ public final class RocksStore implements BaseStore, AutoCloseable {
         writer);
   }
 
+  public StoreRewriter getRewriter() {
+    return rewriter;
+  }
+
   /** Reads every block. */
   public void verifyChecksums() {
     try {
@@ -285,6 +293,7 @@ public final class RocksStore implements BaseStore, AutoCloseable {
   /** Waits for the queued writes and flushes them. No read may run or follow. */
   @Override
   public void close() {
+    rewriter.close();
     writer.close();
     families.listAll().forEach(ColumnFamilyHandle::close);
     database.close();

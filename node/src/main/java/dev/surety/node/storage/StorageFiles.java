@@ -38,6 +38,11 @@ public final class StorageFiles {
     }
   }
 
+  /** Deletes the database that was set aside from {@code directory}, if there is one. */
+  public static void deleteSetAside(Path directory) throws IOException {
+    deleteDirectory(addSuffix(directory, ".corrupt"));
+  }
+
   static Path addSuffix(Path path, String suffix) {
     return path.resolveSibling(path.getFileName() + suffix);
   }

@@ -139,6 +139,20 @@ components:
         detail: {type: string}
         field: {type: string}
         limit: {type: integer}
+    Erasure:
+      type: object
+      required: [erasure_id, erased_at, operator, partition, state, record_count, deleted_key_count, pending_nodes, archive_state, archive_expires_at]
+      properties:
+        erasure_id: {type: string, description: A hash of the stream's name}
+        erased_at: {$ref: "#/components/schemas/Time"}
+        operator: {type: string}
+        partition: {type: integer}
+        state: {enum: [deleting, purging, complete]}
+        record_count: {type: integer}
+        deleted_key_count: {type: integer}
+        pending_nodes: {$ref: "#/components/schemas/Strings"}
+        archive_state: {enum: [none, unrecorded, retained, removed]}
+        archive_expires_at: {$ref: "#/components/schemas/Time"}
     Event:
       type: object
       description: A CloudEvent. As plain application/json, specversion and source are optional.
@@ -633,6 +647,30 @@ paths:
       summary: The stream's length and each processor's position
       x-scope: read
       responses: &streamResponses {"200": {$ref: "#/components/responses/Stream"}, default: *problem}
+    delete:
+      operationId: eraseStream
+      summary: Erase the stream for good. Every later request for it gets 410
+      x-scope: admin
+      parameters:
+        - {name: force, in: query, description: "Also discards unprocessed events, unresolved outcomes and pending cleanup calls", schema: {type: boolean, default: false}}
+      responses: &erasureResponses
+        "200": {description: The erasure's status, content: {application/json: {schema: {$ref: "#/components/schemas/Erasure"}}}}
+        default: *problem
+  /v1/streams/{stream}/erasure:
+    parameters: [*stream]
+    get: {operationId: getErasure, summary: How far the stream's erasure is. 404 if it is not erased, x-scope: read, responses: *erasureResponses}
+  /v1/erasures:
+    get:
+      operationId: listErasures
+      summary: The newest erasures
+      x-scope: read
+      parameters:
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
+      responses:
+        "200":
+          description: The newest comes first
+          content: {application/json: {schema: {type: object, required: [erasures], properties: {erasures: {type: array, items: {$ref: "#/components/schemas/Erasure"}}}}}}
+        default: *problem
   /v1/streams/{stream}/processors/{processor}/state:
     parameters: &host [*stream, {$ref: "#/components/parameters/processor"}]
     get:

@@ -15,6 +15,7 @@ import dev.surety.raft.net.PeerTransport;
 import dev.surety.raft.proto.DiskCondition;
 import dev.surety.raft.proto.DiskReport;
 import dev.surety.raft.replica.LogCompactor;
+import dev.surety.raft.replica.LogPurger;
 import dev.surety.raft.replica.Replica;
 import dev.surety.raft.replica.ReplicaContext;
 import dev.surety.raft.replica.ReplicaService;
@@ -280,6 +281,10 @@ public final class RaftNode implements AutoCloseable {
    */
   public boolean hasStalledWithin(String nodeId, Duration duration) {
     return transport.hasStalledWithin(nodeId, duration);
+  }
+
+  public LogPurger createPurger() {
+    return new LogPurger(store, replicas, compactor, storageLock.writeLock());
   }
 
   public PeerNetwork getNetwork() {

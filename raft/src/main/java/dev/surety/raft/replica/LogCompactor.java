@@ -31,6 +31,14 @@ public final class LogCompactor {
   /** Passes for which a replica with an unreadable entry may try to cover it with a snapshot. */
   private static final int REPAIR_PASS_COUNT = 30;
 
+  /**
+   * A purge copies a log of this size forward, so that a follower that is down needs no snapshot.
+   */
+  private static final long MAX_PRESERVED_BYTES = 256 << 10;
+
+  /** A purge waits while more than this would have to be copied for an archive or a follower. */
+  private static final long MAX_PURGE_COPY_BYTES = 16 << 20;
+
   private record Hold(long index, int remainingPassCount) {}
 
   private final LogStore store;
@@ -44,6 +52,7 @@ public final class LogCompactor {
   private final Map<String, Integer> failedPassCounts = new HashMap<>();
 
   private long releasedSequence;
+  private volatile long purgedSequence;
   private volatile ToLongFunction<String> getRetainedIndex = _ -> Long.MAX_VALUE;
 
   public LogCompactor(
@@ -63,6 +72,19 @@ public final class LogCompactor {
     getRetainedIndex = function;
   }
 
+  /** Expires the segments up to {@code sequence}, however small the log is. Thread-safe. */
+  void purgeSegments(long sequence) {
+    purgedSequence = sequence;
+  }
+
+  /** Returns the last index that neither the owner nor a follower needs. Never during a pass. */
+  long findReleasableIndex(String groupId) {
+    Hold hold = holds.get(groupId);
+    return Math.min(
+            getRetainedIndex.applyAsLong(groupId), hold == null ? Long.MAX_VALUE : hold.index())
+        - 1;
+  }
+
   /** Runs about once a second; never while a replica is being added or its data deleted. */
   public void runPass() throws IOException {
     // Released by the previous pass, so that no read of these segments is still in progress.
@@ -76,10 +98,38 @@ public final class LogCompactor {
         Math.max(
             findLastExpiredSequence(),
             Math.min(store.getDamagedSequence(), store.getLastSequence() - 1));
+    long purged = purgedSequence;
     for (GroupLog log : store.listGroups()) {
-      releaseSegments(log, sequence);
+      if (purged > sequence && log.findPinningIndex(sequence) == 0) {
+        unpinPurgedSegments(log, purged);
+      } else {
+        releaseSegments(log, sequence);
+      }
     }
-    releasedSequence = sequence;
+    releasedSequence = Math.max(sequence, purged);
+  }
+
+  /** Unlike an expiry, a purge releases no entry that the owner or a follower retains. */
+  private void unpinPurgedSegments(GroupLog log, long sequence) throws IOException {
+    long pinningIndex = log.findPinningIndex(sequence);
+    Replica replica = replicas.get(log.getGroupId());
+    if (pinningIndex == 0 || replica == null || !replica.isRunning()) {
+      releaseSegments(log, sequence);
+      return;
+    }
+    long snapshotIndex = replica.getStorage().snapshots().getNewestPosition().getIndex();
+    long coveredIndex =
+        Math.min(Math.min(pinningIndex, snapshotIndex), findReleasableIndex(log.getGroupId()));
+    long byteCount = log.sumBytesAfter(log.getFirstIndex() - 1);
+    if (byteCount <= MAX_PRESERVED_BYTES) {
+      relocateEntries(log, replica);
+    } else if (coveredIndex >= log.getFirstIndex()) {
+      replica.releaseEntries(coveredIndex);
+    } else if (snapshotIndex < pinningIndex) {
+      replica.requestSnapshot();
+    } else if (byteCount <= MAX_PURGE_COPY_BYTES) {
+      relocateEntries(log, replica);
+    }
   }
 
   private void updateHolds() throws IOException {

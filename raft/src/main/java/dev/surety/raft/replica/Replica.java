@@ -238,6 +238,10 @@ public final class Replica implements ReplicatedLog {
     submitInput(_ -> snapshotTaker.requestSnapshot());
   }
 
+  void discardDownload() {
+    submitInput(_ -> installer.discardDownload());
+  }
+
   /** Releases the delivered entries up to {@code index}, which the newest snapshot must cover. */
   void releaseEntries(long index) {
     submitInput(

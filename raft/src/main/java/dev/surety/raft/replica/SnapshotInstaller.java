@@ -77,6 +77,13 @@ final class SnapshotInstaller implements ConsensusPorts.Snapshots {
         });
   }
 
+  /** Deletes what an abandoned download has left. Called on the replica's thread. */
+  void discardDownload() {
+    if (transfer == null) {
+      addStep(store::deleteDownload);
+    }
+  }
+
   /** Gives the newest snapshot to the listener and returns it, if there is one. Blocks. */
   @Nullable SnapshotManifest loadNewest() throws IOException {
     SnapshotManifest manifest = store.acquireNewest();

@@ -87,6 +87,21 @@ public final class SnapshotStore {
     return manifest == null ? LogPosition.getDefaultInstance() : manifest.getPosition();
   }
 
+  /** Returns 0 if there is no snapshot. */
+  public synchronized long getOldestIndex() {
+    return manifests.isEmpty() ? 0 : manifests.firstKey();
+  }
+
+  /** Whether a download is running, or has left files from which another could resume. */
+  public boolean hasDownload() {
+    return Files.exists(getDownloadPath());
+  }
+
+  /** No download may be running. */
+  public void deleteDownload() throws IOException {
+    DurableFiles.deleteRecursively(getDownloadPath());
+  }
+
   /** Returns the newest snapshot, which is kept until {@link #releaseSnapshot}. */
   public synchronized @Nullable SnapshotManifest acquireNewest() {
     if (newest != null) {

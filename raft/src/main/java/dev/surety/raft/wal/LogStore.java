@@ -32,6 +32,7 @@ public final class LogStore implements AutoCloseable {
   private static final String FORMAT_VERSION = "1";
   private static final String NO_DAMAGE = "none";
   private static final String DAMAGE_ID_FILE = "damage-id";
+  private static final String DAMAGED_DIRECTORY = "damaged";
 
   private final Path directory;
   private final FileChannel lockFile;
@@ -133,7 +134,8 @@ public final class LogStore implements AutoCloseable {
 
   /** Returns an unused path for damaged files. Deletes what was last set aside as {@code name}. */
   public Path prepareDamagedPath(String name) throws IOException {
-    Path target = DurableFiles.createDirectories(directory.resolve("damaged")).resolve(name);
+    Path target =
+        DurableFiles.createDirectories(directory.resolve(DAMAGED_DIRECTORY)).resolve(name);
     DurableFiles.deleteRecursively(target);
     return target;
   }
@@ -206,6 +208,16 @@ public final class LogStore implements AutoCloseable {
     if (getDamagedSequence() == getLastSequence()) {
       writer.runTask(wal::startSegmentIfDue);
     }
+  }
+
+  /** Ends the newest segment, and returns its sequence or a later one that has ended too. */
+  public long sealSegment() throws IOException {
+    writer.runTask(wal::sealSegment);
+    return getLastSequence() - 1;
+  }
+
+  public void deleteDamagedFiles() throws IOException {
+    DurableFiles.deleteRecursively(directory.resolve(DAMAGED_DIRECTORY));
   }
 
   /** Deletes the oldest segment if it is not the newest and no group pins it. */

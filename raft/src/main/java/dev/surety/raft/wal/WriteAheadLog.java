@@ -55,6 +55,7 @@ final class WriteAheadLog implements AutoCloseable {
   private FileChannel channel;
 
   private int usedBytes;
+  private long sealedSequence;
   private boolean isPreallocated;
 
   /**
@@ -124,10 +125,17 @@ final class WriteAheadLog implements AutoCloseable {
     writeRecords(List.of());
   }
 
+  /** Starts a new segment. */
+  void sealSegment() throws IOException {
+    sealedSequence = header.sequence();
+    startSegmentIfDue();
+  }
+
   private long writeRecords(List<LogRecord> records) throws IOException {
     try {
       if (usedBytes >= segmentBytes
           || (!isPreallocated && spare.getNow(false))
+          || sealedSequence == header.sequence()
           || damagedSequence.get() == header.sequence()) {
         channel.close();
         header =

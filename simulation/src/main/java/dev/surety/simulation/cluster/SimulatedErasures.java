@@ -17,9 +17,13 @@ final class SimulatedErasures {
     this.clients = clients;
   }
 
-  /** Every range of seeds has a part with erasures, from its seed 60,000,000 on. */
+  /**
+   * Every range of seeds has a part with erasures, from its seed 50,000,000 on. From 90,000,000 on,
+   * streams also send events.
+   */
   static boolean isErasureSeed(long seed) {
-    return seed % 100_000_000 / 10_000_000 == SimulatedCluster.FIRST_ERASURE_SEED / 10_000_000;
+    long part = seed % 100_000_000 / 10_000_000;
+    return part == SimulatedCluster.FIRST_ERASURE_SEED / 10_000_000 || part == 9;
   }
 
   /** Each erasure is repeated from a random time until the faults end. */

@@ -1,0 +1,21 @@
+package dev.surety.node.erasure;
+
+import dev.surety.node.storage.StoreRewriter;
+import dev.surety.protocol.Erasure;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** A partition's replica, as the purge of its files and the archive use it. Thread-safe. */
+public interface PurgedReplica {
+  /** A database that has been handed every deletion up to {@code generation}. */
+  record FlushedStore(StoreRewriter rewriter, long generation) {}
+
+  CompletableFuture<FlushedStore> flushStore();
+
+  /** Returns null while no database is open. An installed snapshot has another rewriter. */
+  @Nullable StoreRewriter findRewriter();
+
+  /** Returns up to {@code limit} of the applied erasures, from {@code firstNumber} on. */
+  CompletableFuture<List<Erasure>> listErasures(long firstNumber, int limit);
+}
