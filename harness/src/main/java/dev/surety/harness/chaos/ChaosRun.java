@@ -80,6 +80,7 @@ final class ChaosRun {
       }
       timeline.record("checking, once each stream has settled");
       Checker.check(target.getClient(), sendLog, target.getMocks(), checkOptions, findings);
+      target.checkErasures();
       target.reportCrashes();
       timeline.record("checked");
       return findings.toVerdict();

@@ -30,6 +30,9 @@ interface ChaosTarget extends AutoCloseable {
   /** Throws ClusterException if the cluster does not become ready. */
   void waitForRecovery();
 
+  /** Reports what is left of the streams that faults have erased. */
+  default void checkErasures() throws IOException {}
+
   /** Reports each process that has exited by itself. */
   void reportCrashes();
 

@@ -9,6 +9,7 @@ import dev.surety.harness.load.Workload;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The load and the probes of a run. They stop for a restore, and then use the restored cluster. */
@@ -25,6 +26,8 @@ final class Clients implements AutoCloseable {
   private final Workload workload;
   private final List<OutcomeProbe> outcomeProbes = new ArrayList<>();
   private @Nullable LoadGenerator generator;
+  private final List<Consumer<ClusterClient>> restoreChecks = new ArrayList<>();
+  private volatile @Nullable ClusterClient activeClient;
   private @Nullable LoadRun load;
   private @Nullable ReadProbes probes;
   private int nextEventIndex;
@@ -48,6 +51,7 @@ final class Clients implements AutoCloseable {
   /** Reads need not agree across a restore, so the probes take new streams. */
   synchronized void startClients(ClusterClient client) {
     generator = new LoadGenerator(client);
+    activeClient = client;
     String probePrefix = streamPrefix + "/" + outcomeProbes.size();
     probes = new ReadProbes(client, probePrefix, appends, findings);
     outcomeProbes.add(new OutcomeProbe(probePrefix, options.providers(), findings));
@@ -55,8 +59,18 @@ final class Clients implements AutoCloseable {
     startLoad(options.duration().plus(MAX_OVERRUN));
   }
 
+  /** Returns null during a restore. */
+  @Nullable ClusterClient getActiveClient() {
+    return activeClient;
+  }
+
+  synchronized void addRestoreCheck(Consumer<ClusterClient> check) {
+    restoreChecks.add(check);
+  }
+
   synchronized void checkRestoredOutcomes(ClusterClient restored) {
     outcomeProbes.forEach(probe -> probe.checkRestore(restored::getJson));
+    restoreChecks.forEach(check -> check.accept(restored));
   }
 
   /** Continues the workload where it has stopped. */
@@ -129,6 +143,7 @@ final class Clients implements AutoCloseable {
     stopLoad();
     ending.close();
     generator = null;
+    activeClient = null;
     ending
         .getRuns()
         .forEach(run -> findings.addCount("repeated_append_count", run.getRefusedCount()));

@@ -37,6 +37,7 @@ final class LocalTarget implements ChaosTarget {
   private final PeerLinks links;
   private final NodeFaults nodeFaults;
   private final WorkerFaults workerFaults;
+  private final ErasureFaults erasures;
   private final Map<Fault, String> unavailableFaults = new EnumMap<>(Fault.class);
 
   /** Starts no process. */
@@ -86,6 +87,7 @@ final class LocalTarget implements ChaosTarget {
       cluster.getMocks().setMaxSenderPause(MAX_SENDER_PAUSE);
     }
     workerFaults = new WorkerFaults(cluster.getWorkers(), timeline, findings);
+    erasures = new ErasureFaults(cluster, archiveUrl, options, timeline, findings);
   }
 
   void setSdk(Sdk sdk) {
@@ -131,6 +133,7 @@ final class LocalTarget implements ChaosTarget {
     Map<Fault.Track, FaultInjector> injectors = new EnumMap<>(Fault.Track.class);
     injectors.put(Fault.Track.NODES, createNodeInjector(clients));
     injectors.put(Fault.Track.WORKERS, workerFaults);
+    injectors.put(Fault.Track.ERASURES, erasures.createInjector(clients));
     injectors.put(Fault.Track.CLIENTS, new ClientFaults(cluster, clients, timeline));
     injectors.put(
         Fault.Track.PROVIDERS,
@@ -146,6 +149,12 @@ final class LocalTarget implements ChaosTarget {
   public void waitForRecovery() {
     workerFaults.restartCrashedWorkers();
     nodeFaults.waitForRecovery();
+    erasures.finishErasures();
+  }
+
+  @Override
+  public void checkErasures() throws IOException {
+    erasures.checkErasures();
   }
 
   @Override

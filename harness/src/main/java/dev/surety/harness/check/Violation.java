@@ -42,6 +42,7 @@ public record Violation(Kind kind, String detail) {
     EMPTY_RUN,
 
     // Found by a fault run.
+    ERASED_DATA,
     LOST_EVENT_HAD_EFFECT,
     LOST_OUTCOME,
     NO_RECOVERY,

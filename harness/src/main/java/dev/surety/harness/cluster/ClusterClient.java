@@ -130,6 +130,16 @@ public final class ClusterClient {
     }
   }
 
+  /** Sends one request to the next node, and returns its status, or 0 without a reply. */
+  public int sendOnce(String method, String path, byte[] body) {
+    URI nodeUrl = nodeUrls.get(Math.floorMod(nextNodeIndex.getAndIncrement(), nodeUrls.size()));
+    try {
+      return exchange(nodeUrl, method, path, body, REQUEST_TIMEOUT).status;
+    } catch (IOException e) {
+      return 0;
+    }
+  }
+
   private Reply exchange(URI nodeUrl, String method, String path, byte[] body, Duration timeout)
       throws IOException {
     var connection =
