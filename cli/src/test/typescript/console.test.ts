@@ -316,6 +316,20 @@ test("the heaviest streams are ranked by a figure, within the token's prefix", a
   }, token);
 });
 
+test('an erasure is listed without the name of its stream', async () => {
+  await appendEvent('erased-customer', 'noted', '{}');
+  const response = await fetch(`${fixture.url}/v1/streams/erased-customer?force=true`, {
+    method: 'DELETE',
+    headers: { authorization: `Bearer ${fixture.token}` },
+  });
+  const { erasure_id } = (await response.json()) as { erasure_id: string };
+  await usePage(async (page) => {
+    await page.getByRole('link', { name: 'Erasures', exact: true }).click();
+    await page.getByRole('row').nth(1).getByText(erasure_id.slice(0, 16)).waitFor();
+    assert.doesNotMatch(await page.locator('main').innerText(), /erased-customer/);
+  });
+});
+
 test("a provider's accounts are listed by a prefix, with their limits", async () => {
   const changeAccounts = async (method: string, body: string | null) => {
     for (const name of ['<b>acme', 'initech']) {

@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SimulatedCluster {
   /** Ten million seeds from here erase streams, and so do their sums with the seeds below. */
-  public static final long FIRST_ERASURE_SEED = 50_000_000;
+  public static final long FIRST_ERASURE_SEED = 60_000_000;
 
   /** Ten million seeds from here trim history, and so do their sums with the other first seeds. */
   public static final long FIRST_RETENTION_SEED = 50_000_000;

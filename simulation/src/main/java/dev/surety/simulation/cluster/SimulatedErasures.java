@@ -18,12 +18,14 @@ final class SimulatedErasures {
   }
 
   /**
-   * Every range of seeds has a part with erasures, from its seed 50,000,000 on. From 90,000,000 on,
-   * streams also send events.
+   * Each range of seeds has erasures from its seed 60,000,000 on, from 51,000,000 on beside trims,
+   * and from 90,000,000 on beside sent events.
    */
   static boolean isErasureSeed(long seed) {
-    long part = seed % 100_000_000 / 10_000_000;
-    return part == SimulatedCluster.FIRST_ERASURE_SEED / 10_000_000 || part == 9;
+    long millions = seed % 100_000_000 / 1_000_000;
+    return millions / 10 == SimulatedCluster.FIRST_ERASURE_SEED / 10_000_000
+        || millions == 51
+        || millions >= 90;
   }
 
   /** Each erasure is repeated from a random time until the faults end. */
