@@ -320,7 +320,7 @@ test('an erasure is listed without the name of its stream', async () => {
   await appendEvent('erased-customer', 'noted', '{}');
   const response = await fetch(`${fixture.url}/v1/streams/erased-customer?force=true`, {
     method: 'DELETE',
-    headers: { authorization: `Bearer ${fixture.token}` },
+    headers: { authorization: `Bearer ${TOKEN}` },
   });
   const { erasure_id } = (await response.json()) as { erasure_id: string };
   await usePage(async (page) => {

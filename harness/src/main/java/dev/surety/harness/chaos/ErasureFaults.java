@@ -99,13 +99,12 @@ final class ErasureFaults {
       streams.add(createStream(random));
       for (int count = 0; count < MAX_TRY_COUNT; count++) {
         ClusterClient client = clients.getActiveClient();
+        List<ErasedStream> remaining = streams.stream().filter(each -> !each.isErased()).toList();
         if (client != null) {
-          // The oldest erasure is repeated too, because its obligations may have settled since.
-          streams.stream()
-              .filter(stream -> !stream.isErased())
-              .findFirst()
-              .ifPresent(stream -> tryErasure(client, stream));
           appendEvents(client, streams.getLast());
+          if (!remaining.isEmpty()) {
+            tryErasure(client, remaining.get(random.nextInt(remaining.size())));
+          }
         }
         Waits.sleep(TRY_INTERVAL);
       }
@@ -229,9 +228,9 @@ final class ErasureFaults {
   private ErasedStream createStream(Random random) {
     String name = marker + "-" + streams.size();
     List<String> providers = options.providers().listNames();
+    String provider = providers.get(random.nextInt(providers.size()));
     ArrayNode events = JsonNodeFactory.instance.arrayNode();
     for (int index = 0; index < EVENT_COUNT; index++) {
-      String provider = providers.get(random.nextInt(providers.size()));
       ObjectNode event =
           events.addObject().put("id", marker + index).put("type", EventData.RELAY_TYPE);
       event
