@@ -186,3 +186,12 @@ export function formatName(name) {
 export function formatError(error) {
   return error instanceof Error ? error.message : String(error);
 }
+
+/**
+ * @param {number | null} count
+ * @param {boolean} complete whether every partition or node is counted
+ */
+export function formatPartialCount(count, complete, formatValue = formatCount) {
+  if (count === null || (count === 0 && !complete)) return 'unknown';
+  return complete ? formatValue(count) : `at least ${formatValue(count)}`;
+}

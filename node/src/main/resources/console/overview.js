@@ -11,7 +11,9 @@ import {
   createSentence,
   createTable,
   formatCount,
+  formatPartialCount,
 } from './dom.js';
+import { createRolloutPanels } from './rollouts.js';
 import { createPlacementWarnings, createZonePanel } from './zones.js';
 
 /** @import { Cluster, Figure, Provider, Providers } from "./types.js" */
@@ -40,6 +42,7 @@ export async function renderOverview() {
     createElement('div', 'providers', ...latest.providers.map(createProviderPanel)),
     createElement('div', 'providers', createNodePanel(cluster), createProcessorPanel(cluster)),
     createZonePanel(cluster),
+    ...createRolloutPanels(cluster),
   ];
 }
 
@@ -126,15 +129,6 @@ function createTiles(cluster, { providers, complete }) {
       createElement('div', 'panel muted', title, createElement('div', 'figure', value)),
     ),
   );
-}
-
-/**
- * @param {Figure} count
- * @param {boolean} complete whether every partition or node is counted
- */
-function formatPartialCount(count, complete, formatValue = formatCount) {
-  if (count === null || (count === 0 && !complete)) return 'unknown';
-  return complete ? formatValue(count) : `at least ${formatValue(count)}`;
 }
 
 /** @param {number} durationMs */

@@ -81,13 +81,39 @@ export interface Cluster {
   }[];
   workers: { id: string }[];
   workers_complete?: boolean;
-  processors: { id: string; version: number; state: string; worker_count: Figure; lag_ms: Figure }[];
+  processors: {
+    id: string;
+    version: number;
+    state: string;
+    worker_count: Figure;
+    lag_ms: Figure;
+    rollout?: Rollout | null;
+  }[];
   behind_host_count: Figure;
   parked_host_count: Figure;
   withheld_count: Figure;
   denied_count: Figure;
   unconfirmed_timer_count: Figure;
   complete: boolean;
+}
+
+export interface VersionFigures {
+  version: number;
+  worker_count: Figure;
+  event_count: Figure;
+  failure_count: Figure;
+  park_count: Figure;
+  fulfilled_count: Figure;
+  expired_count: Figure;
+  failed_count: Figure;
+  unknown_count: Figure;
+}
+
+export interface Rollout {
+  version: number;
+  percent: number;
+  standby_reason: string | null;
+  versions: VersionFigures[];
 }
 
 export interface Outcome {

@@ -119,6 +119,27 @@ public final class AdminClient {
         Request.create("POST", "processors", processorId, paused ? "pause" : "resume"));
   }
 
+  /**
+   * Pins the registered version, and gives {@code percent} of the streams to the workers of {@code
+   * version}. Call it before they start, and again to change the share. {@link #getCluster} has
+   * each version's figures.
+   */
+  public JsonNode setRollout(String processorId, int version, int percent) {
+    return transport.fetchJson(
+        Request.create("POST", "processors", processorId, "rollout")
+            .withJson(Map.of("version", version, "percent", percent)));
+  }
+
+  /** Ends the rollout, so that its version takes every stream. */
+  public JsonNode promoteRollout(String processorId) {
+    return transport.fetchJson(Request.create("POST", "processors", processorId, "promote"));
+  }
+
+  /** Ends the rollout. Once this has returned, its version commits nothing. */
+  public JsonNode abortRollout(String processorId) {
+    return transport.fetchJson(Request.create("POST", "processors", processorId, "abort"));
+  }
+
   /** Retires the id permanently. Its open obligations continue. */
   public JsonNode removeProcessor(String processorId) {
     return transport.fetchJson(Request.create("DELETE", "processors", processorId));

@@ -49,6 +49,8 @@ public enum Rule {
   REGISTRATION_BOUNDS(2),
   /** Reruns have request ids, scan supersede keys and track indirect outputs. */
   RERUN_TRACKING(2),
+  /** A version can run on a share of the streams before it is registered. */
+  ROLLOUTS(3),
   /** The event types of a rolled-back version stay pending. */
   ROLLED_BACK_TYPES(2),
   /** A checkpoint lists its first spilled values, and a commit can change them by splices. */

@@ -28,5 +28,6 @@ class SentEventSimulationTest {
 
     assertThat(totals.get("sent/fulfilled")).isGreaterThan(1_000);
     assertThat(totals.get("sent/old")).isGreaterThan(20);
+    assertThat(totals.get("rollout/canary_delivery")).isGreaterThan(20);
   }
 }

@@ -10,6 +10,7 @@ import dev.surety.client.Selection;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -48,6 +49,23 @@ public final class ProcessorsCommand {
     private String comment;
   }
 
+  /** The new version of a rollout, and its share. */
+  static final class RolloutShare {
+    @Option(
+        names = "--version",
+        required = true,
+        paramLabel = "N",
+        description = "The version of the new code.")
+    private int version;
+
+    @Option(
+        names = "--percent",
+        required = true,
+        paramLabel = "P",
+        description = "Its share of the streams, from 0 to 100.")
+    private int percent;
+  }
+
   /** Selects parked streams. */
   static final class FailureFilter {
     @Option(names = "--processor-version", paramLabel = "VERSION")
@@ -79,6 +97,7 @@ public final class ProcessorsCommand {
                       "WORKERS",
                       row -> Output.formatCount(row.path("worker_count").asLong(), complete)),
                   createColumn("STATE", "state"),
+                  createColumn("CANARY", "rollout/version"),
                   createColumn("START", "start_position"),
                   createColumn("EVENT TYPES", "event_types")),
               "No processors");
@@ -163,6 +182,42 @@ public final class ProcessorsCommand {
       throws IOException {
     connection.runCommand(
         (client, output) -> printProcessor(output, client.getAdmin().setProcessorPaused(id, true)));
+  }
+
+  @Command(
+      name = "rollout",
+      description =
+          "Give a new version a share of the streams, before its workers start. Without options, compare the versions.")
+  void runRollout(
+      @Mixin Connection connection,
+      @Parameters(paramLabel = "PROCESSOR", converter = TextConverter.class) String id,
+      @ArgGroup(exclusive = false) @Nullable RolloutShare share)
+      throws IOException {
+    connection.runCommand(
+        (client, output) -> {
+          if (share != null) {
+            client.getAdmin().setRollout(id, share.version, share.percent);
+          }
+          RolloutOutput.printRollout(output, client.getAdmin().getCluster(), id);
+        });
+  }
+
+  @Command(name = "promote", description = "End a rollout, so that its version takes every stream.")
+  void promoteRollout(
+      @Mixin Connection connection,
+      @Parameters(paramLabel = "PROCESSOR", converter = TextConverter.class) String id)
+      throws IOException {
+    connection.runCommand(
+        (client, output) -> printProcessor(output, client.getAdmin().promoteRollout(id)));
+  }
+
+  @Command(name = "abort", description = "End a rollout, and bar its version.")
+  void abortRollout(
+      @Mixin Connection connection,
+      @Parameters(paramLabel = "PROCESSOR", converter = TextConverter.class) String id)
+      throws IOException {
+    connection.runCommand(
+        (client, output) -> printProcessor(output, client.getAdmin().abortRollout(id)));
   }
 
   @Command(name = "resume", description = "End a pause.")

@@ -63,6 +63,9 @@ final class Host {
   /** The worker has no cached state, so the next delivery carries all of it. */
   boolean stateNeeded;
 
+  /** At this cursor, the host goes to the registered version even if a rollout selects it. */
+  long registeredVersionCursor = -1;
+
   /** The lowest offset that an unfinished search for the start of a rebuild has reached. */
   long startSearchOffset = Long.MAX_VALUE;
 

@@ -15,6 +15,7 @@ import dev.surety.protocol.ProcessorFailure;
 import dev.surety.protocol.Rule;
 import dev.surety.protocol.StateChange;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,6 +56,7 @@ final class HostPlanner {
   private final PartitionState state;
   private final Host host;
   private final WorkerPool workers;
+  private final Set<Build> builds;
   private final StreamKeys keys;
   private final Checkpoint checkpoint;
 
@@ -62,6 +64,7 @@ final class HostPlanner {
     this.state = state;
     this.host = host;
     workers = host.queue.workers;
+    builds = workers.selectGroup(host, checkpoint).slotsByBuild().keySet();
     this.keys = keys;
     this.checkpoint = checkpoint;
   }
@@ -78,8 +81,8 @@ final class HostPlanner {
       return new Plan(Step.DEFER, preferred); // The command that records them is in flight.
     }
     Plan best = planBuild(preferred);
-    if (workers.getActiveBuilds().size() > 1) {
-      for (Build build : workers.getActiveBuilds()) {
+    if (builds.size() > 1) {
+      for (Build build : builds) {
         if (build.id() == checkpoint.getRebuildingBuildId()) {
           best = planBuild(build); // Two builds that restarted each other would never finish.
           break;
@@ -108,6 +111,9 @@ final class HostPlanner {
    * restarts.
    */
   private Plan deferUnlessRegistered(Plan plan) {
+    if (workers.isCanary(plan.build())) {
+      return plan;
+    }
     int version = plan.build().getVersion();
     ProcessorFailure failure = checkpoint.getFailure();
     int registeredVersion = state.getProcessor(checkpoint.getProcessorId()).getVersion();
@@ -227,7 +233,7 @@ final class HostPlanner {
       return planPark(build, FailureReason.FAILURE_REASON_RERUN_UNSUPPORTED);
     }
     // Otherwise the delivery finds the blocker, which saves a read for each host.
-    if (workers.getActiveBuilds().size() > 1
+    if (builds.size() > 1
         && (checkpoint.hasFailure()
             || state.log.getStoredRecord(keys, checkpoint.getCursor()).hasTimerFired())) {
       DeliveryReader.Range range = readFirstEvent(build, Delivery.newBuilder());

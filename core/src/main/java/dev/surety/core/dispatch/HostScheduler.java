@@ -83,7 +83,23 @@ final class HostScheduler {
         continue;
       }
       // With many workers, choosing by stream alone would cost one message for each delivery.
-      if (slot == null || !canJoinBatch(host, checkpoint, slot)) {
+      if (queue.workers.hasCanarySlot()) {
+        var group =
+            new WorkerPool.Candidates(
+                queue.workers.selectGroup(host, checkpoint).slots(),
+                Integer.MAX_VALUE,
+                host.background);
+        if (slot == null
+            || !group.slots().contains(slot)
+            || !canJoinBatch(host, checkpoint, slot)) {
+          slot = group.chooseSlot(host);
+        }
+        if (slot == null && queue.workers.chooseSlot(host) != null) {
+          host.stateLoad = null; // It must not hold back the other version's hosts, or a permit.
+          queue.addWaitingHost(queue.removeHost(host), group);
+          continue;
+        }
+      } else if (slot == null || !canJoinBatch(host, checkpoint, slot)) {
         slot = queue.workers.chooseSlot(host);
       }
       if (slot == null) {

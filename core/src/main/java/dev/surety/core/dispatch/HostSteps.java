@@ -48,6 +48,13 @@ final class HostSteps {
       return startRebuild(host, checkpoint, plan.build());
     }
     host.stateLoad = null;
+    if (plan.reason() == FailureReason.FAILURE_REASON_UNDECLARED_TYPE
+        && host.queue.workers.isCanary(plan.build())) {
+      // The park concerns the registered version. A promotion can end it.
+      host.registeredVersionCursor = checkpoint.getCursor();
+      hosts.restoreHost(host);
+      return 0;
+    }
     switch (plan.step()) {
       case PASS_RECORDS -> {
         return passRecords(

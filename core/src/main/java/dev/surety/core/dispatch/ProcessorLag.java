@@ -1,9 +1,11 @@
 package dev.surety.core.dispatch;
 
 import dev.surety.core.leader.LeaderContext;
+import dev.surety.core.state.RolloutCounters;
 import dev.surety.core.state.StreamKeys;
 import dev.surety.protocol.Checkpoint;
 import dev.surety.protocol.ProcessorStatistics;
+import dev.surety.protocol.RolloutCounts;
 import java.util.Collection;
 import java.util.stream.Stream;
 
@@ -28,7 +30,9 @@ final class ProcessorLag {
             .mapToLong(host -> getLagMs(context, host.id))
             .max()
             .orElse(0);
+    RolloutCounts rollout = RolloutCounters.findCounts(context.state(), queue.processorId);
     return ProcessorStatistics.newBuilder()
+        .setRollout(rollout != null ? rollout : RolloutCounts.getDefaultInstance())
         .setBehindHostCount(queue.hostCount)
         .setParkedHostCount(queue.parkedHosts.getCount())
         .setLagMs(lagMs)

@@ -36,6 +36,9 @@ final class ResultCommitter {
     host.enterState(Host.State.COMMITTING);
     host.adaptEventLimit(result.getProcessedCount(), result.getOutputsCount());
     Commit.Builder commit = HostCommands.createCommit(delivery, result);
+    if (host.queue.workers.hasRollout()) {
+      commit.setEventCount(result.getProcessedCount());
+    }
     merger.prepareCommit(host.id.stream(), commit, () -> submitCommit(delivery, result, commit));
   }
 

@@ -3,18 +3,21 @@ package dev.surety.core.dispatch;
 import dev.surety.core.port.WorkerLink;
 import dev.surety.core.processor.Build;
 import dev.surety.core.state.PartitionState;
+import dev.surety.protocol.Checkpoint;
+import dev.surety.protocol.ClusterConfiguration;
 import dev.surety.protocol.Declarations;
 import dev.surety.protocol.ProcessorDefinition;
+import dev.surety.protocol.Rollout;
+import dev.surety.protocol.Rollouts;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The workers of one processor, and the choice among those that get its events. */
@@ -35,7 +38,9 @@ final class WorkerPool {
   final CrashLoop crashLoop = new CrashLoop();
 
   private List<WorkerSlot> activeSlots = List.of();
-  private Map<Build, List<WorkerSlot>> activeSlotsByBuild = Map.of();
+  private SlotGroup mainGroup = SlotGroup.EMPTY;
+  private SlotGroup canaryGroup = SlotGroup.EMPTY;
+  private @Nullable Rollout rollout;
   private @Nullable ProcessorDefinition lastRegistered;
   private boolean supportsRerun;
   private boolean reportsDanger;
@@ -62,48 +67,92 @@ final class WorkerPool {
   /**
    * Selects the workers that get events: those of the highest connected version, if they declare
    * the event types and state version of {@code registered}. Those that support reruns take
-   * precedence. Returns whether the change can release a parked host.
+   * precedence. During a rollout, no version above the registered one is among them, and that of
+   * the rollout has a group of its own. Returns whether the change can release a parked host.
    */
   boolean selectActiveSlots(PartitionState state, ProcessorDefinition registered) {
+    ClusterConfiguration configuration = state.getConfiguration();
+    Rollout nextRollout = Rollouts.findRollout(configuration, registered.getId());
     List<WorkerSlot> connected =
         slots.stream()
             .filter(slot -> !slot.draining)
             .filter(slot -> slot.worker.getHello().getFeatureVersion() <= state.getFeatureVersion())
+            .filter(
+                slot ->
+                    !Rollouts.isBarred(configuration, registered.getId(), slot.build.getVersion()))
             .toList();
-    int version = connected.stream().mapToInt(slot -> slot.build.getVersion()).max().orElse(0);
-    List<WorkerSlot> highest =
-        connected.stream().filter(slot -> slot.build.getVersion() == version).toList();
-    List<WorkerSlot> compatible =
-        highest.stream()
-            .filter(slot -> Declarations.areCompatible(slot.build.definition(), registered))
-            .toList();
-    if (compatible.isEmpty()) {
+    int maxVersion = nextRollout == null ? Integer.MAX_VALUE : registered.getVersion();
+    int version =
+        connected.stream()
+            .mapToInt(slot -> slot.build.getVersion())
+            .filter(each -> each <= maxVersion)
+            .max()
+            .orElse(0);
+    List<WorkerSlot> compatible = selectCompatible(connected, version, registered);
+    List<WorkerSlot> canarySlots =
+        nextRollout == null
+            ? List.of()
+            : selectCompatible(connected, nextRollout.getVersion(), registered);
+    if (compatible.isEmpty() && canarySlots.isEmpty()) {
       deactivateSlots();
-      successor = highest.isEmpty() ? null : highest.getFirst().build.definition();
+      successor =
+          nextRollout != null
+              ? null
+              : connected.stream()
+                  .map(slot -> slot.build.definition())
+                  .filter(each -> each.getVersion() == version)
+                  .findFirst()
+                  .orElse(null);
       return false;
     }
     boolean supportedRerun = supportsRerun;
     Set<Build> previousBuilds = getActiveBuilds();
-    ProcessorDefinition previous = lastRegistered;
+    boolean isChanged = !registered.equals(lastRegistered) || !Objects.equals(nextRollout, rollout);
     supportsRerun = compatible.stream().anyMatch(slot -> slot.supportsRerun);
-    activeSlots = compatible.stream().filter(slot -> slot.supportsRerun == supportsRerun).toList();
-    activeSlotsByBuild =
-        activeSlots.stream()
-            .collect(
-                Collectors.groupingBy(slot -> slot.build, LinkedHashMap::new, Collectors.toList()));
+    mainGroup =
+        SlotGroup.of(
+            compatible.stream().filter(slot -> slot.supportsRerun == supportsRerun).toList());
+    canaryGroup = SlotGroup.of(canarySlots);
+    activeSlots = Stream.concat(mainGroup.slots().stream(), canarySlots.stream()).toList();
     reportsDanger = activeSlots.stream().noneMatch(slot -> slot.legacy);
     successor = null;
     lastRegistered = registered;
-    return !getActiveBuilds().equals(previousBuilds)
-        || !Objects.equals(registered, previous)
+    rollout = nextRollout;
+    return isChanged
+        || !getActiveBuilds().equals(previousBuilds)
         || supportsRerun != supportedRerun;
   }
 
   void deactivateSlots() {
     activeSlots = List.of();
-    activeSlotsByBuild = Map.of();
+    mainGroup = SlotGroup.EMPTY;
+    canaryGroup = SlotGroup.EMPTY;
     reportsDanger = false;
     successor = null;
+  }
+
+  boolean hasRollout() {
+    return rollout != null;
+  }
+
+  /** Whether some streams go to the workers of a rollout. */
+  boolean hasCanarySlot() {
+    return !canaryGroup.slots().isEmpty();
+  }
+
+  boolean isCanary(Build build) {
+    return canaryGroup.slotsByBuild().containsKey(build);
+  }
+
+  /** Returns the workers that may run {@code host}. A rerun is for the registered version. */
+  SlotGroup selectGroup(Host host, Checkpoint checkpoint) {
+    return rollout != null
+            && hasCanarySlot()
+            && !checkpoint.hasRerunVersion()
+            && checkpoint.getCursor() != host.registeredVersionCursor
+            && Rollouts.selectsStream(rollout, host.id.stream())
+        ? canaryGroup
+        : mainGroup;
   }
 
   /** Returns whether any worker has fallen silent or has returned since the last call. */
@@ -117,10 +166,6 @@ final class WorkerPool {
       }
     }
     return changed;
-  }
-
-  Set<Build> getActiveBuilds() {
-    return activeSlotsByBuild.keySet();
   }
 
   boolean supportsRerun() {
@@ -155,7 +200,8 @@ final class WorkerPool {
    * once always has credit, and would otherwise get the retries too.
    */
   Candidates findCandidates(Host host, Build build, int maxSuspectCount) {
-    List<WorkerSlot> candidates = activeSlotsByBuild.getOrDefault(build, List.of());
+    List<WorkerSlot> candidates =
+        (isCanary(build) ? canaryGroup : mainGroup).slotsByBuild().getOrDefault(build, List.of());
     if (host.failedWorkerWeight.isPresent()) {
       // In descending order of weight, wrapping around, so that the tries visit every worker.
       long failedWeight = host.failedWorkerWeight.getAsLong();
@@ -179,6 +225,18 @@ final class WorkerPool {
   OptionalLong drawWeight(Host host, RandomGenerator random) {
     return OptionalLong.of(
         activeSlots.get(random.nextInt(activeSlots.size())).getWeight(host.id.stream()));
+  }
+
+  private Set<Build> getActiveBuilds() {
+    return activeSlots.stream().map(slot -> slot.build).collect(Collectors.toSet());
+  }
+
+  private static List<WorkerSlot> selectCompatible(
+      List<WorkerSlot> slots, int version, ProcessorDefinition registered) {
+    return slots.stream()
+        .filter(slot -> slot.build.getVersion() == version)
+        .filter(slot -> Declarations.areCompatible(slot.build.definition(), registered))
+        .toList();
   }
 
   private static @Nullable WorkerSlot chooseSlot(

@@ -131,6 +131,13 @@ public final class MetadataRules {
           ProcessorRules.setPaused(next, command.getResumeProcessorId(), false);
       case REMOVE_PROCESSOR_ID ->
           ProcessorRules.removeProcessor(next, command.getRemoveProcessorId());
+      case SET_ROLLOUT ->
+          RolloutRules.setRollout(next.getConfigurationBuilder(), command.getSetRollout());
+      case PROMOTE_PROCESSOR_ID ->
+          RolloutRules.promoteRollout(
+              next.getConfigurationBuilder(), command.getPromoteProcessorId());
+      case ABORT_PROCESSOR_ID ->
+          RolloutRules.abortRollout(next.getConfigurationBuilder(), command.getAbortProcessorId());
       case CREATE_TOKEN -> TokenRules.createToken(next, command.getCreateToken());
       case ROTATE_TOKEN ->
           TokenRules.rotateToken(next, command.getRotateToken(), command.getFeatureVersion());

@@ -10,6 +10,7 @@ import dev.surety.protocol.InputValidator;
 import dev.surety.protocol.InvalidInputException;
 import dev.surety.protocol.ProcessorDefinition;
 import dev.surety.protocol.RegisterProcessors;
+import dev.surety.protocol.Rollouts;
 import dev.surety.protocol.Rule;
 import dev.surety.protocol.StartPosition;
 import java.util.HashSet;
@@ -76,6 +77,7 @@ final class ProcessorRules {
   static void removeProcessor(ClusterMetadata.Builder state, String id) {
     if (!state.getConfiguration().getRemovedProcessorIdsList().contains(id)) {
       setPaused(state, id, false);
+      RolloutRules.removeRollout(state.getConfigurationBuilder(), id);
       state.getConfigurationBuilder().addRemovedProcessorIds(id);
     }
   }
@@ -116,6 +118,9 @@ final class ProcessorRules {
           offered,
           "is registered with %s, which cannot change; use a new id"
               .formatted(registered.getStartPosition()));
+    }
+    if (Rollouts.preventsRegistration(configuration, registered, offered)) {
+      return registered;
     }
     if (offered.getVersion() < registered.getVersion()) {
       return command.getRolledBackList().contains(registered) ? offered : registered;

@@ -6,6 +6,7 @@ import dev.surety.protocol.Declarations;
 import dev.surety.protocol.MetadataCommand;
 import dev.surety.protocol.ProcessorDefinition;
 import dev.surety.protocol.RegisterProcessors;
+import dev.surety.protocol.Rollouts;
 import dev.surety.protocol.Rule;
 import dev.surety.protocol.StateChange;
 import java.time.Duration;
@@ -81,6 +82,7 @@ public final class RegistrationPolicy {
       ProcessorDefinition registered = registrations.get(processor.getId());
       if (registered == null
           || (!Declarations.areConflicting(registered, processor)
+              && !Rollouts.preventsRegistration(configuration, registered, processor)
               && findStateVersionRefusal(configuration, registered, processor) == null)) {
         successors.merge(processor.getId(), processor, BinaryOperator.maxBy(PRECEDENCE));
       }

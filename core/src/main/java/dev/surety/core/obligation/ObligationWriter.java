@@ -6,6 +6,7 @@ import dev.surety.core.replay.ForgottenAttempts;
 import dev.surety.core.replay.ForgottenRecords;
 import dev.surety.core.replay.RestoredDoubts;
 import dev.surety.core.restore.RestorePolicy;
+import dev.surety.core.state.RolloutCounters;
 import dev.surety.core.state.StreamWriter;
 import dev.surety.core.state.Table;
 import dev.surety.core.store.Key;
@@ -184,6 +185,7 @@ public final class ObligationWriter {
       WithheldIndex.recordOutcome(stream, offset, obligation, outcome);
     }
     countOutcome(stream, offset, obligation.getProvider(), outcome);
+    RolloutCounters.countOutcome(stream, recorded, obligation.getRecordedAtMs(), outcome);
     if (outcome.getKind() == OutcomeKind.OUTCOME_KIND_FULFILLED
         && !stream.state.isApplyingUnversionedEntry()) {
       EffectLatency.recordLatency(stream, obligation);

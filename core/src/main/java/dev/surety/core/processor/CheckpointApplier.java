@@ -13,6 +13,7 @@ import dev.surety.core.rerun.RerunApplier;
 import dev.surety.core.rerun.SupersedeKeyScan;
 import dev.surety.core.state.CommandResult;
 import dev.surety.core.state.DerivedIds;
+import dev.surety.core.state.RolloutCounters;
 import dev.surety.core.state.SpilledValues;
 import dev.surety.core.state.StreamWriter;
 import dev.surety.core.stream.EmitChains;
@@ -26,6 +27,7 @@ import dev.surety.protocol.Limits;
 import dev.surety.protocol.ObligationRecorded;
 import dev.surety.protocol.ObligationRequest;
 import dev.surety.protocol.OperatorAction;
+import dev.surety.protocol.Rollouts;
 import dev.surety.protocol.Rule;
 import dev.surety.protocol.SpilledValue;
 import dev.surety.protocol.StreamRecord;
@@ -43,6 +45,11 @@ public final class CheckpointApplier {
     Checkpoint checkpoint = stream.findCheckpoint(commit.getCondition());
     if (checkpoint == null
         || checkpoint.hasUnmergedChanges()
+        || (commit.hasProcessorVersion()
+            && Rollouts.isBarred(
+                stream.state.getConfiguration(),
+                checkpoint.getProcessorId(),
+                commit.getProcessorVersion()))
         || commit.getNewCursor() <= checkpoint.getCursor()
         || commit.getNewCursor() > checkpoint.getPendingEnd()
         || commit.getNewCursor() > stream.getAbsenceOffset(checkpoint.getProcessorId())) {
@@ -99,6 +106,8 @@ public final class CheckpointApplier {
       return rejectAsInvalid(emitError);
     }
     emitChains.storeCounts();
+    RolloutCounters.countEvents(
+        stream, checkpoint.getProcessorId(), commit.getProcessorVersion(), commit.getEventCount());
     Checkpoint.Builder result =
         checkpoint.toBuilder().setCursor(commit.getNewCursor()).setEpoch(commit.getNewEpoch());
     changes.storeInto(result);

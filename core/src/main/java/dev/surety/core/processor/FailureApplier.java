@@ -2,6 +2,7 @@ package dev.surety.core.processor;
 
 import dev.surety.core.replay.UnnamedFailures;
 import dev.surety.core.state.CommandResult;
+import dev.surety.core.state.RolloutCounters;
 import dev.surety.core.state.StreamWriter;
 import dev.surety.protocol.Checkpoint;
 import dev.surety.protocol.ProcessorFailure;
@@ -63,7 +64,10 @@ public final class FailureApplier {
             ? Failures.getId(previous)
             : Failures.computeId(stream.keys.getStream(), failure.build()));
     stream.setCheckpoint(checkpoint.toBuilder().setFailure(failure));
-    if (failureCount == MAX_FAILURE_COUNT || command.getPermanent()) {
+    boolean parks = failureCount == MAX_FAILURE_COUNT || command.getPermanent();
+    RolloutCounters.countFailure(
+        stream, checkpoint.getProcessorId(), command.getProcessorVersion(), parks);
+    if (parks) {
       ProcessorParked.Builder parked =
           ProcessorParked.newBuilder()
               .setProcessorId(checkpoint.getProcessorId())

@@ -93,6 +93,8 @@ public enum Table {
   LANE_HEADS('l', Scope.STREAM_INDEX),
   /** Stream and offset to OpenObligation. */
   OPEN_OBLIGATIONS('o', Scope.STREAM_OFFSET),
+  /** Processor id to RolloutCounts. */
+  ROLLOUT_COUNTS('p', Scope.PARTITION),
   /** Stream, processor and key to StateEntry, for state that does not fit in the checkpoint. */
   SPILLED_STATE('s', Scope.STREAM_NAME),
   /** The streams and offsets of the obligations whose outcome_unknown needs a person. */

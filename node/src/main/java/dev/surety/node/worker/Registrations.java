@@ -5,6 +5,7 @@ import dev.surety.protocol.ClusterConfiguration;
 import dev.surety.protocol.Declarations;
 import dev.surety.protocol.InvalidInputException;
 import dev.surety.protocol.ProcessorDefinition;
+import dev.surety.protocol.Rollouts;
 import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
@@ -49,7 +50,10 @@ final class Registrations {
       if (refusal != null) {
         throw new InvalidInputException(refusal);
       }
-      if (registered.getVersion() > processor.getVersion()) {
+      String rolloutReason = Rollouts.findStandbyReason(configuration, registered, processor);
+      if (rolloutReason != null) {
+        reasons.add(rolloutReason);
+      } else if (registered.getVersion() > processor.getVersion()) {
         reasons.add(
             "processor '%s' has version %d, and version %d is registered until it has had no worker for %d s"
                 .formatted(

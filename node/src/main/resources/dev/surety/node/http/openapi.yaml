@@ -525,6 +525,28 @@ components:
               state_version: {type: integer}
               timer_names: {type: array, items: {type: string}}
               on_state_version_change: {enum: [undeclared, migrate, rebuild]}
+              barred_versions: {type: array, items: {type: integer}}
+              rollout:
+                type: [object, "null"]
+                properties:
+                  version: {type: integer}
+                  percent: {type: integer}
+                  standby_reason: {type: [string, "null"]}
+                  versions:
+                    description: The registered version and the new one, with what each has done since the rollout began
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        version: {type: integer}
+                        worker_count: {type: integer}
+                        event_count: {type: [integer, "null"]}
+                        failure_count: {type: [integer, "null"]}
+                        park_count: {type: [integer, "null"]}
+                        fulfilled_count: {type: [integer, "null"]}
+                        expired_count: {type: [integer, "null"]}
+                        failed_count: {type: [integer, "null"]}
+                        unknown_count: {type: [integer, "null"]}
               start_position: {enum: [earliest, latest]}
               event_types: {$ref: "#/components/schemas/Strings"}
               state: {enum: [active, paused, removed]}
@@ -705,6 +727,37 @@ paths:
     post:
       operationId: resumeProcessor
       summary: End a pause
+      x-scope: admin
+      responses: {"200": {$ref: "#/components/responses/Processor"}, default: *problem}
+  /v1/processors/{processor}/rollout:
+    parameters: [{$ref: "#/components/parameters/processor"}]
+    post:
+      operationId: setRollout
+      summary: Pin the registered version, and give a higher one a share of the streams
+      description: The processor's `rollout` in `GET /v1/cluster` has the figures of both versions.
+      x-scope: admin
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [version, percent]
+              additionalProperties: false
+              properties: {version: {type: integer, minimum: 1}, percent: {type: integer, minimum: 0, maximum: 100}}
+      responses: {"200": {$ref: "#/components/responses/Processor"}, default: *problem}
+  /v1/processors/{processor}/promote:
+    parameters: [{$ref: "#/components/parameters/processor"}]
+    post:
+      operationId: promoteRollout
+      summary: End the rollout, so that its version takes every stream
+      x-scope: admin
+      responses: {"200": {$ref: "#/components/responses/Processor"}, default: *problem}
+  /v1/processors/{processor}/abort:
+    parameters: [{$ref: "#/components/parameters/processor"}]
+    post:
+      operationId: abortRollout
+      summary: End the rollout, and bar its version
       x-scope: admin
       responses: {"200": {$ref: "#/components/responses/Processor"}, default: *problem}
   /v1/processors/{processor}/cancel:

@@ -55,8 +55,8 @@ public final class SimulatedCluster {
   public static final long FIRST_REMOVAL_SEED = 9_000_000_000L;
 
   /**
-   * The seeds of each range above, and those from 0, send events between streams from this offset
-   * on.
+   * The seeds of each range above, and those from 0, send events between streams and have rollouts
+   * from this offset on.
    */
   public static final long SENT_EVENT_SEED_OFFSET = 70_000_000;
 
@@ -88,6 +88,7 @@ public final class SimulatedCluster {
   final List<SimulatedLog> logs = new ArrayList<>();
   final SimulatedRestore restore = new SimulatedRestore(this);
   final StateChecker stateChecker = new StateChecker();
+  final SimulatedRollouts rollouts = new SimulatedRollouts(this);
   final SimulatedArchive archive;
   final SimulatedWorkerFaults workerFaults;
   final List<NodeProcess> processes = new ArrayList<>();
@@ -160,6 +161,10 @@ public final class SimulatedCluster {
     }
   }
 
+  boolean sendsEvents() {
+    return courier != null;
+  }
+
   void startCourier(SimulatedClients clients) {
     if (courier != null) {
       courier.startAppends(clients);
@@ -202,7 +207,9 @@ public final class SimulatedCluster {
             registration);
     ClusterConfiguration next = response.getMetadata().getConfiguration();
     if (response.hasMetadata()
-        && !next.getProcessorsList().equals(configuration.getProcessorsList())) {
+        && !(next.getProcessorsList().equals(configuration.getProcessorsList())
+            && next.getRolloutsList().equals(configuration.getRolloutsList()))) {
+      rollouts.checkRegistration(configuration, next);
       publishConfiguration(next.toBuilder());
     }
     return response.hasMetadata();

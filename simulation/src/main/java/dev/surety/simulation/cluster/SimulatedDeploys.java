@@ -14,6 +14,7 @@ import dev.surety.protocol.FailureReason;
 import dev.surety.protocol.MetadataCommand;
 import dev.surety.protocol.PartitionRequest;
 import dev.surety.protocol.ProcessorDefinition;
+import dev.surety.protocol.Rollouts;
 import dev.surety.protocol.Selector;
 import dev.surety.protocol.StartPosition;
 import dev.surety.protocol.StateChange;
@@ -91,6 +92,14 @@ final class SimulatedDeploys {
     timeline.repeatWhile(() -> period == periodCount, 300, this::updateRegistration);
     timeline.repeatWhile(cluster::hasFaults, durationMs / 6, clients::decideParkedStreams);
     timeline.repeatWhile(cluster::hasFaults, durationMs / 4, this::requestRerun);
+    if (cluster.sendsEvents()) {
+      timeline.repeatWhile(
+          cluster::hasFaults,
+          durationMs / 8,
+          () ->
+              cluster.rollouts.changeRollout(
+                  MAX_VERSION, release -> startBuild(drawBuild(release))));
+    }
   }
 
   /** Whether the registration has reached the highest version that is left running. */
@@ -226,6 +235,9 @@ final class SimulatedDeploys {
     ProcessorDefinition registered = DeployChecker.findDefinition(cluster.getConfiguration());
     killWorkers(each -> registered != null && isRefused(registered, each));
     if (!cluster.hasFaults() && !cluster.restore.isInProgress() && !cluster.archive.isRestoring()) {
+      cluster.rollouts.finishRollout();
+      killWorkers(
+          each -> Rollouts.isBarred(cluster.getConfiguration(), each.getId(), each.getVersion()));
       int version =
           workers.stream().mapToInt(worker -> worker.definition().getVersion()).max().orElse(0);
       finished = registered != null && registered.getVersion() == version;

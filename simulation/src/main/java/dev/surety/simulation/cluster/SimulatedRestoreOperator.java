@@ -45,7 +45,10 @@ record SimulatedRestoreOperator(SimulatedCluster cluster, SimulatedClients clien
     List<Long> undecided =
         listWithheld(stream).stream().filter(offset -> !isDenied(stream, offset)).toList();
     // A selection also covers what is withheld by the time that the request arrives.
-    if (!undecided.isEmpty()
+    if (cluster.sendsEvents()) {
+      // A resubmit in another stream can add to that at any time.
+      undecided.forEach(offset -> reportFinding(stream, offset));
+    } else if (!undecided.isEmpty()
         && !mayWithholdMore(stream)
         && undecided.stream().allMatch(offset -> isAbsent(getRecorded(stream, offset)))) {
       sendPage(stream, createRequest(BulkAction.BULK_ACTION_RESOLVE).setFinding(DENIAL));

@@ -101,6 +101,8 @@ final class SimulatedWorker {
                 ? MILLISECONDS.toNanos(delivery.getStartTimeoutMs())
                 : delayNs;
         cluster.workerFaults.checkDelivery(delivery);
+        cluster.rollouts.checkDelivery(
+            process.getPartition(delivery.getPartition()).getConfiguration(), hello, delivery);
         timeline.schedule(queueTimeNs, () -> runDelivery(delivery, queueTimeNs, declines));
       }
     }

@@ -217,6 +217,15 @@ record ClusterJson(
     Json.writeStrings(json, "timer_names", processor.getTimerNamesList());
     json.writeStringField(
         "on_state_version_change", WireNames.getName(processor.getOnStateVersionChange()));
+    List<ProcessorDefinition> connected =
+        workers.stream()
+            .map(ConnectedWorker::status)
+            .filter(worker -> !worker.getDraining())
+            .flatMap(worker -> worker.getProcessorsList().stream())
+            .filter(each -> each.getId().equals(processor.getId()))
+            .toList();
+    new RolloutJson(metadata.getConfiguration(), statistics, processor, connected)
+        .writeFields(json);
     Json.writeLowerBound(
         json, "lag_ms", statistics.isComplete(), statistics.getLagMs(processor.getId()));
     Json.writeLowerBound(

@@ -21,6 +21,7 @@ import dev.surety.protocol.MetadataCommand;
 import dev.surety.protocol.PartitionRequest;
 import dev.surety.protocol.ProcessorDefinition;
 import dev.surety.protocol.RerunPosition;
+import dev.surety.protocol.Rollout;
 import dev.surety.protocol.Rule;
 import dev.surety.protocol.Selector;
 import java.util.EnumSet;
@@ -60,6 +61,17 @@ public final class ProcessorRoutes {
             Access.ADMIN,
             exchange ->
                 changeProcessor(exchange, MetadataCommand.newBuilder()::setRemoveProcessorId)),
+        Route.post(PATH + "/rollout", Access.ADMIN, this::setRollout),
+        Route.post(
+            PATH + "/promote",
+            Access.ADMIN,
+            exchange ->
+                changeProcessor(exchange, MetadataCommand.newBuilder()::setPromoteProcessorId)),
+        Route.post(
+            PATH + "/abort",
+            Access.ADMIN,
+            exchange ->
+                changeProcessor(exchange, MetadataCommand.newBuilder()::setAbortProcessorId)),
         createBulkRoute("/cancel", BulkAction.BULK_ACTION_CANCEL, "version", "provider"),
         createBulkRoute("/retry", BulkAction.BULK_ACTION_RETRY, "version", "reason"),
         createBulkRoute("/skip", BulkAction.BULK_ACTION_SKIP, "version", "reason"),
@@ -168,6 +180,21 @@ public final class ProcessorRoutes {
       throw new ApiException(
           409, "Selecting failures by their reason needs feature version 3. Upgrade every node");
     }
+  }
+
+  private void setRollout(Exchange exchange) {
+    RequestFields.readFields(
+        exchange,
+        List.of("version", "percent"),
+        fields -> {
+          Rollout.Builder rollout =
+              Rollout.newBuilder()
+                  .setVersion((int) fields.getLong("version", 1, Integer.MAX_VALUE))
+                  .setPercent((int) fields.getLong("percent", 0, 100));
+          changeProcessor(
+              exchange,
+              id -> MetadataCommand.newBuilder().setSetRollout(rollout.setProcessorId(id)));
+        });
   }
 
   private void changeProcessor(

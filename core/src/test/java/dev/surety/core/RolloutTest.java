@@ -1,0 +1,176 @@
+package dev.surety.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.surety.core.metadata.MetadataRules;
+import dev.surety.core.metadata.RegistrationPolicy;
+import dev.surety.protocol.ClusterMetadata;
+import dev.surety.protocol.Delivery;
+import dev.surety.protocol.FailureReason;
+import dev.surety.protocol.MetadataCommand;
+import dev.surety.protocol.MetadataResponse;
+import dev.surety.protocol.Rollout;
+import dev.surety.protocol.RolloutCounts;
+import dev.surety.protocol.Rollouts;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class RolloutTest extends BuildTestBase {
+  private final Worker stable = new Worker(1, 1, 11, List.of());
+  private final Worker canary = new Worker(2, 1, 22, List.of());
+
+  @BeforeEach
+  void deployStableVersion() {
+    deployWorker(stable);
+  }
+
+  @Test
+  void aHigherPercentOnlyAddsStreams() {
+    setRollout(2, 10);
+    connectWorker(canary);
+    Set<String> firstShare = runStreams("first");
+    setRollout(2, 50);
+    Set<String> secondShare = runStreams("second");
+
+    assertThat(firstShare).hasSizeBetween(10, 30);
+    assertThat(secondShare).hasSizeBetween(80, 120).containsAll(firstShare);
+    assertThat(stable.answeredDeliveries).hasSize(400 - firstShare.size() - secondShare.size());
+  }
+
+  @Test
+  void theShareRunsWithoutTheOtherVersionsWorkers() {
+    setRollout(2, 50);
+    connectWorker(canary);
+    disconnectWorker(stable);
+    Set<String> share = runStreams("first");
+    assertThat(share).hasSizeBetween(80, 120);
+
+    connectWorker(stable);
+    assertThat(stable.deliveries).hasSize(200 - share.size());
+  }
+
+  @Test
+  void theRegisteredVersionRunsTheShareUntilTheCanaryConnects() {
+    setRollout(2, 100);
+    processEvents("order1");
+
+    assertThat(stable.answeredDeliveries).hasSize(1);
+  }
+
+  @Test
+  void aFailureStaysWithTheCanaryUntilTheAbort() {
+    canary.recordsObligations = true;
+    setRollout(2, 100);
+    connectWorker(canary);
+    processEvents("order1");
+    canary.fails = true;
+    processEvents("order2");
+
+    assertStreamIsParked(FailureReason.FAILURE_REASON_EVENT_FAILED);
+    assertThat(stable.answeredDeliveries).isEmpty();
+    RolloutCounts counts = fixture.getStatistics().getProcessorsOrThrow("main").getRollout();
+    assertThat(counts.hasRegistered()).isFalse();
+    assertThat(counts.getCanary().getEventCount()).isOne();
+    assertThat(counts.getCanary().getFulfilledCount()).isOne();
+    assertThat(counts.getCanary().getFailureCount()).isGreaterThanOrEqualTo(4);
+    assertThat(counts.getCanary().getParkCount()).isOne();
+
+    applyCommand(MetadataCommand.newBuilder().setAbortProcessorId("main"));
+    runWorkers();
+    assertStreamIsProcessed();
+  }
+
+  @Test
+  void abortRejectsAResultInFlight() {
+    canary.recordsObligations = true;
+    setRollout(2, 100);
+    connectWorker(canary);
+    appendEvents("order1");
+    assertThat(canary.deliveries).hasSize(1);
+    applyCommand(MetadataCommand.newBuilder().setAbortProcessorId("main"));
+    runWorkers();
+
+    assertThat(fixture.calls).isEmpty();
+    assertThat(stable.answeredDeliveries).hasSize(1);
+    assertThat(registerWorker(canary)).isOne();
+  }
+
+  @Test
+  void anotherStateVersionWaitsForThePromotion() {
+    var incompatible = new Worker(2, 2, 22, List.of());
+    setRollout(2, 100);
+    assertThat(registerWorker(incompatible)).isOne();
+    connectWorker(incompatible);
+    processEvents("order1");
+
+    assertThat(incompatible.answeredDeliveries).isEmpty();
+    assertThat(
+            Rollouts.findStandbyReason(
+                fixture.partition.getConfiguration(), stable.definition, incompatible.definition))
+        .contains("another stateVersion");
+    applyCommand(MetadataCommand.newBuilder().setPromoteProcessorId("main"));
+    assertThat(registerWorker(incompatible)).isEqualTo(2);
+  }
+
+  @Test
+  void refusesARolloutThatComesTooLateOrBesideAnother() {
+    assertThat(setRollout(1, 5)).contains("Start the rollout before the new workers");
+    assertThat(setRollout(2, 101)).contains("percent: expected 0 to 100");
+    assertThat(applyCommand(MetadataCommand.newBuilder().setAbortProcessorId("main")))
+        .contains("has no rollout");
+    assertThat(setRollout(2, 5)).isEmpty();
+    assertThat(setRollout(3, 5)).contains("promote or abort it first");
+  }
+
+  /** Returns the streams that the canary has processed. */
+  private Set<String> runStreams(String eventId) {
+    canary.answeredDeliveries.clear();
+    for (int index = 0; index < 200; index++) {
+      fixture.append("project/" + index, PartitionFixture.createEvent(eventId, "order"));
+    }
+    for (int round = 0; round < 10; round++) {
+      runWorkers();
+    }
+    return canary.answeredDeliveries.stream().map(Delivery::getStream).collect(Collectors.toSet());
+  }
+
+  /** Returns the version that is registered afterwards. */
+  private int registerWorker(Worker worker) {
+    applyCommand(RegistrationPolicy.createRegistration(List.of(worker.definition)).toBuilder());
+    return fixture.partition.getConfiguration().getProcessors(0).getVersion();
+  }
+
+  private String setRollout(int version, int percent) {
+    return applyCommand(
+        MetadataCommand.newBuilder()
+            .setSetRollout(
+                Rollout.newBuilder()
+                    .setProcessorId("main")
+                    .setVersion(version)
+                    .setPercent(percent)));
+  }
+
+  /** Returns the refusal, or an empty string. */
+  private String applyCommand(MetadataCommand.Builder command) {
+    var metadata =
+        ClusterMetadata.newBuilder()
+            .setVersion(1)
+            .setConfiguration(fixture.partition.getConfiguration());
+    MetadataResponse response = MetadataRules.applyCommand(metadata.build(), command.build());
+    if (response.hasMetadata()) {
+      var next = response.getMetadata().getConfiguration();
+      changeConfiguration(
+          current ->
+              current
+                  .setProcessors(0, next.getProcessors(0))
+                  .clearRollouts()
+                  .addAllRollouts(next.getRolloutsList())
+                  .clearAbortedRollouts()
+                  .addAllAbortedRollouts(next.getAbortedRolloutsList()));
+    }
+    return response.getError().getMessage();
+  }
+}

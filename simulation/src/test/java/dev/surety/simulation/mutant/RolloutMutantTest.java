@@ -1,0 +1,36 @@
+package dev.surety.simulation.mutant;
+
+import java.util.List;
+
+class RolloutMutantTest extends MutantTest {
+  private static final String POOL = "core.dispatch.WorkerPool";
+
+  @Override
+  List<Mutant> listMutants() {
+    return List.of(
+        new Mutant(
+            "CANARY_TAKES_EVERY_STREAM",
+            POOL,
+            "nextRollout == null ? Integer.MAX_VALUE : registered.getVersion()",
+            "Integer.MAX_VALUE",
+            Detector.simulateSentEvents("outside its share")),
+        new Mutant(
+            "ABORTED_VERSION_GETS_EVENTS",
+            POOL,
+            "!Rollouts.isBarred(configuration, registered.getId(), slot.build.getVersion())",
+            "true",
+            Detector.simulateSentEvents("an aborted version gets events")),
+        new Mutant(
+            "CANARY_REGISTERS_ITSELF",
+            "core.metadata.ProcessorRules",
+            "Rollouts.preventsRegistration(configuration, registered, offered)",
+            "false",
+            Detector.simulateSentEvents("a pinned registration has changed")),
+        new Mutant(
+            "ABORTED_VERSION_COMMITS",
+            "core.processor.CheckpointApplier",
+            "commit.hasProcessorVersion() && Rollouts",
+            "false && Rollouts",
+            Detector.runTest("core.RolloutTest#abortRejectsAResultInFlight")));
+  }
+}
