@@ -128,6 +128,7 @@ final class PartitionFixture
 
   boolean peersReachable = true;
   boolean forwardingFails;
+  boolean losesSentResponses;
   boolean timeConfirmed = true;
   boolean permitsAvailable = true;
   boolean workerResponds = true;
@@ -569,7 +570,9 @@ final class PartitionFixture
 
   @Override
   public void sendToStream(PartitionRequest request, Consumer<PartitionResponse> onResponse) {
-    forwardToLeader(request, onResponse);
+    forwardToLeader(
+        request,
+        response -> onResponse.accept(losesSentResponses ? Responses.NOT_LEADER : response));
   }
 
   @Override

@@ -81,6 +81,7 @@ class RolloutTest extends BuildTestBase {
     applyCommand(MetadataCommand.newBuilder().setAbortProcessorId("main"));
     runWorkers();
     assertStreamIsProcessed();
+    assertThat(stable.answeredDeliveries).hasSize(1);
   }
 
   @Test

@@ -4,10 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.surety.core.state.StreamKeys;
+import dev.surety.protocol.Cause;
+import dev.surety.protocol.EraseRequest;
 import dev.surety.protocol.Event;
 import dev.surety.protocol.ObligationRequest;
 import dev.surety.protocol.OperatorRequest;
 import dev.surety.protocol.OutcomeKind;
+import dev.surety.protocol.PartitionRequest;
 import dev.surety.protocol.SentEvents;
 import dev.surety.protocol.StreamRecord;
 import dev.surety.protocol.WaitReason;
@@ -68,6 +71,32 @@ class SentEventTest extends OperatorTestBase {
   }
 
   @Test
+  void anErasedTargetDeclinesOnlyWhatItNeverGot() {
+    sendWithoutAnswer();
+    var erase = EraseRequest.newBuilder().setOperator("root").setForce(true);
+    assertThat(
+            fixture
+                .send(PartitionRequest.newBuilder().setStream(TARGET).setErase(erase))
+                .hasError())
+        .isFalse();
+    fixture.losesSentResponses = false;
+    appendEvents("order2");
+    runWorker();
+
+    assertThat(getOutcomeKind(1)).isEqualTo(OutcomeKind.OUTCOME_KIND_FULFILLED);
+    var last = fixture.partition.getState().getHead(new StreamKeys(STREAM)).getNextOffset() - 1;
+    var settled =
+        fixture
+            .partition
+            .getState()
+            .log
+            .getRecord(new StreamKeys(STREAM), last)
+            .getObligationSettled();
+    assertThat(settled.getOutcome().getCause()).isEqualTo(Cause.CAUSE_DECLINED);
+    assertThat(settled.getOutcome().getMessage()).isEqualTo("The stream is erased");
+  }
+
+  @Test
   void parksALoopThroughAnotherStream() {
     code =
         (event, output) -> {
@@ -96,6 +125,14 @@ class SentEventTest extends OperatorTestBase {
 
     assertThat(getFailure().getError()).contains("A sent event can have no TTL");
     assertThat(listReceived()).isEmpty();
+  }
+
+  private void sendWithoutAnswer() {
+    fixture.losesSentResponses = true;
+    sendOnOrder(1);
+    appendEvents("order1");
+    runWorker();
+    assertThat(listReceived()).hasSize(1);
   }
 
   private void sendOnOrder(int count) {

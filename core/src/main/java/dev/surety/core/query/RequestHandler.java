@@ -13,6 +13,7 @@ import dev.surety.core.state.PartitionState;
 import dev.surety.core.state.StreamKeys;
 import dev.surety.core.state.Table;
 import dev.surety.core.state.TrimmedException;
+import dev.surety.core.stream.ReceiveApplier;
 import dev.surety.core.time.CommandDeadlines;
 import dev.surety.protocol.AppendResponse;
 import dev.surety.protocol.BulkAction;
@@ -108,7 +109,9 @@ public final class RequestHandler {
             command.setAppend(request.getAppend()),
             request.getDeadlineMs(),
             offsets -> finishAppend(request, offsets),
-            onResponse);
+            request.getAppend().hasSent()
+                ? response -> onResponse.accept(finishSentBatch(request, response))
+                : onResponse);
       }
       case OPERATOR -> {
         if (isExpired(request)) {
@@ -282,6 +285,21 @@ public final class RequestHandler {
     return PartitionResponse.newBuilder()
         .setAppend(AppendResponse.newBuilder().addAllOffsets(offsets))
         .build();
+  }
+
+  /** The events can have arrived before an erasure, without an answer. */
+  private PartitionResponse finishSentBatch(PartitionRequest request, PartitionResponse response) {
+    if (response.getError().getCode() != ErrorCode.ERROR_CODE_ERASED) {
+      return response;
+    }
+    List<Long> offsets =
+        ReceiveApplier.listReceivedOffsets(
+            state, new StreamKeys(request.getStream()), request.getAppend().getSent());
+    return offsets.isEmpty()
+        ? Responses.createError(ErrorCode.ERROR_CODE_UNDELIVERABLE, "The stream is erased")
+        : PartitionResponse.newBuilder()
+            .setAppend(AppendResponse.newBuilder().addAllOffsets(offsets))
+            .build();
   }
 
   /** Describes the obligation that an operator acted on, or else the stream. */

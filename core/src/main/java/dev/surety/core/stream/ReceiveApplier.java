@@ -2,6 +2,8 @@ package dev.surety.core.stream;
 
 import dev.surety.core.state.CommandResult;
 import dev.surety.core.state.DerivedIds;
+import dev.surety.core.state.PartitionState;
+import dev.surety.core.state.StreamKeys;
 import dev.surety.core.state.StreamWriter;
 import dev.surety.core.state.Table;
 import dev.surety.core.store.Key;
@@ -14,6 +16,7 @@ import dev.surety.protocol.StreamRecord;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Appends the events that another stream has sent. Their ids identify repeats. One position for
@@ -33,15 +36,12 @@ public final class ReceiveApplier {
           ? new CommandResult.Applied(List.of(batch.getOrigins(0).getSourceOffset()))
           : CommandResult.APPLIED;
     }
-    Key key = createPositionKey(stream, batch.getSourceStream());
+    Key key = createPositionKey(stream.keys, batch.getSourceStream());
     ReceivedPosition position = stream.store.get(key, ReceivedPosition.parser());
     if (position != null && position.getLossyRecoveryCount() > batch.getLossyRecoveryCount()) {
       return CommandResult.STALE;
     }
-    long receivedOffset =
-        position != null && position.getLossyRecoveryCount() == batch.getLossyRecoveryCount()
-            ? position.getSourceOffset()
-            : -1;
+    long receivedOffset = getReceivedOffset(position, batch);
     // While the stream has every id, that is the record of what it has received.
     long skippedOffset = stream.state.log.getFirstOffset(stream.keys) > 0 ? receivedOffset : -1;
     List<Long> offsets = new ArrayList<>();
@@ -70,6 +70,25 @@ public final class ReceiveApplier {
     return new CommandResult.Applied(offsets);
   }
 
+  /** Returns the source offsets in {@code batch} that the pair's position has passed. */
+  public static List<Long> listReceivedOffsets(
+      PartitionState state, StreamKeys keys, SentBatch batch) {
+    ReceivedPosition position =
+        state.store.get(
+            createPositionKey(keys, batch.getSourceStream()), ReceivedPosition.parser());
+    long receivedOffset = batch.getLookupOnly() ? -1 : getReceivedOffset(position, batch);
+    return batch.getOriginsList().stream()
+        .map(SentBatch.Origin::getSourceOffset)
+        .takeWhile(offset -> offset <= receivedOffset)
+        .toList();
+  }
+
+  private static long getReceivedOffset(@Nullable ReceivedPosition position, SentBatch batch) {
+    return position != null && position.getLossyRecoveryCount() == batch.getLossyRecoveryCount()
+        ? position.getSourceOffset()
+        : -1;
+  }
+
   private static CommandResult appendEvent(
       StreamWriter stream, Event event, SentBatch.Origin origin, AppendApplier appends) {
     StreamRecord.Builder record =
@@ -82,8 +101,8 @@ public final class ReceiveApplier {
   }
 
   /** It has neither name, so that an erasure can leave it. */
-  private static Key createPositionKey(StreamWriter stream, String sourceStream) {
-    byte[] pair = stream.keys.createKey(Table.RECEIVED_POSITIONS, sourceStream, "").getBytes();
+  private static Key createPositionKey(StreamKeys keys, String sourceStream) {
+    byte[] pair = keys.createKey(Table.RECEIVED_POSITIONS, sourceStream, "").getBytes();
     return Table.RECEIVED_POSITIONS.createKey(
         HexFormat.of().formatHex(DerivedIds.createDigest().digest(pair), 0, KEY_HASH_BYTES));
   }

@@ -13,19 +13,19 @@ class RolloutMutantTest extends MutantTest {
             POOL,
             "nextRollout == null ? Integer.MAX_VALUE : registered.getVersion()",
             "Integer.MAX_VALUE",
-            Detector.simulateSentEvents("outside its share")),
+            Detector.runTest("core.RolloutTest#aHigherPercentOnlyAddsStreams")),
         new Mutant(
             "ABORTED_VERSION_GETS_EVENTS",
             POOL,
             "!Rollouts.isBarred(configuration, registered.getId(), slot.build.getVersion())",
             "true",
-            Detector.simulateSentEvents("an aborted version gets events")),
+            Detector.runTest("core.RolloutTest#aFailureStaysWithTheCanaryUntilTheAbort")),
         new Mutant(
             "CANARY_REGISTERS_ITSELF",
             "core.metadata.ProcessorRules",
             "Rollouts.preventsRegistration(configuration, registered, offered)",
             "false",
-            Detector.simulateSentEvents("a pinned registration has changed")),
+            Detector.runTest("core.RolloutTest#anotherStateVersionWaitsForThePromotion")),
         new Mutant(
             "ABORTED_VERSION_COMMITS",
             "core.processor.CheckpointApplier",
