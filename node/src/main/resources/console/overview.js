@@ -240,6 +240,12 @@ function createConditions(provider) {
       ([label, count]) =>
         Boolean(count) && createBadge(`${label}: ${formatPartialCount(count, provider.complete)}`, 'bad'),
     ),
+    Boolean(provider.awaiting_credentials_count) &&
+      createBadge(
+        `awaiting credentials: ${formatPartialCount(provider.awaiting_credentials_count, provider.complete)}`,
+        'warning',
+      ),
+    Boolean(provider.credentials_error) && createBadge(`credentials: ${provider.credentials_error ?? ''}`, 'bad'),
     Boolean(provider.in_doubt_count) &&
       createBadge(`in doubt: ${formatPartialCount(provider.in_doubt_count, provider.complete)}`, 'warning'),
     provider.retry_after_ms !== null &&

@@ -19,6 +19,8 @@ export interface Provider {
   outdated_settings_count: Figure;
   retry_after_ms: Figure;
   unanswered_count: Figure;
+  awaiting_credentials_count: Figure;
+  credentials_error: string | null;
   failing_cleanup_count: Figure;
   oldest_open_age_ms: Figure;
   complete: boolean;

@@ -71,6 +71,7 @@ final class ActiveCall implements ConnectionPool.Waiter, PooledConnection.Respon
       ProviderCall call,
       Endpoint endpoint,
       Exchange exchange,
+      long startNs,
       Consumer<Evidence> onEvidence) {
     this.eventLoop = eventLoop;
     this.clock = clock;
@@ -81,12 +82,12 @@ final class ActiveCall implements ConnectionPool.Waiter, PooledConnection.Respon
     this.onEvidence = onEvidence;
     reservation = new ReplyReservation(pool.getBudgets(), call.id().stream());
     lease = new SendLease(call, clock, killDeadlines);
-    startNs = clock.getMonotonicNs();
+    this.startNs = startNs;
   }
 
   void start() {
     startTimeout();
-    pool.acquireConnection(this, startNs);
+    pool.acquireConnection(this, clock.getMonotonicNs());
   }
 
   private void startTimeout() {
@@ -297,10 +298,14 @@ final class ActiveCall implements ConnectionPool.Waiter, PooledConnection.Respon
               response, Objects.requireNonNullElse(responseBody, Unpooled.EMPTY_BUFFER));
       body = abridger == null ? body : body.markPruned();
       responseBody = null;
-      var reply = new ProviderResponse(status, response.headers()::get, body.text());
-      Evidence evidence =
-          EvidenceMessages.toMessage(
-              exchange.responseReader().apply(reply), reply, body, endpoint, clock.getWallMs());
+      Evidence evidence;
+      if (JsonPruner.isDense(body.text())) {
+        synchronized (pool.getBudgets().denseReplyLock) {
+          evidence = readBody(response, body);
+        }
+      } else {
+        evidence = readBody(response, body);
+      }
       return body.pruned() && NEGATIVE_KINDS.contains(evidence.getKind())
           ? createUnknown(
               "a body over %d bytes or %d JSON values cannot prove an absence"
@@ -309,6 +314,13 @@ final class ActiveCall implements ConnectionPool.Waiter, PooledConnection.Respon
     } catch (Throwable e) { // A connector's libraries can throw any Error.
       return createUnknown("the connector cannot read the HTTP " + status + " response: " + e);
     }
+  }
+
+  private Evidence readBody(HttpResponse response, ReplyBody body) {
+    var reply =
+        new ProviderResponse(response.status().code(), response.headers()::get, body.text());
+    return EvidenceMessages.toMessage(
+        exchange.responseReader().apply(reply), reply, body, endpoint, clock.getWallMs());
   }
 
   private Evidence createUnknown(String message) {

@@ -19,6 +19,7 @@ public final class ContractMessages {
             .setCachesErrors(contract.cachesErrors())
             .setPrepare(contract.prepare())
             .setCleanup(contract.cleanup())
+            .setRepeatable(contract.repeatable())
             .addAllNotAppliedStatuses(new TreeSet<>(contract.notAppliedStatuses()));
     contract.keyRetention().ifPresent(value -> message.setKeyRetentionMs(value.toMillis()));
     contract.lookupLag().ifPresent(value -> message.setLookupLagMs(value.toMillis()));
@@ -34,6 +35,7 @@ public final class ContractMessages {
             .cachesErrors(message.getCachesErrors())
             .prepare(message.getPrepare())
             .cleanup(message.getCleanup())
+            .repeatable(message.getRepeatable())
             .notAppliedStatuses(Set.copyOf(message.getNotAppliedStatusesList()));
     if (message.hasKeyRetentionMs()) {
       contract.keyRetention(Duration.ofMillis(message.getKeyRetentionMs()));
@@ -50,6 +52,20 @@ public final class ContractMessages {
   private static void validateContract(Contract contract) {
     boolean hasKeys = contract.keyRetention().isPresent();
     boolean hasLifetime = contract.requestLifetime().isPresent();
+    if (contract.repeatable()) {
+      requireCondition(
+          hasLifetime,
+          "repeatable requires request_lifetime, for which an unanswered request holds its lane");
+      requireCondition(
+          !hasKeys
+              && contract.lookupLag().isEmpty()
+              && !contract.abort()
+              && !contract.enforcesDeadline()
+              && !contract.prepare()
+              && !contract.cleanup(),
+          "repeatable allows only request_lifetime and not_applied_statuses. With key_retention,"
+              + " lookup_lag or abort, leave it out: they resolve a timeout without a second effect");
+    }
     requireCondition(
         hasKeys || hasLifetime,
         "expected key_retention or request_lifetime; with neither, a timeout can never be resolved");

@@ -1,5 +1,6 @@
 package dev.surety.connectors;
 
+import dev.surety.core.effect.Resolvers;
 import dev.surety.protocol.AccountDefinition;
 import dev.surety.protocol.Accounts;
 import dev.surety.protocol.ProviderDefinition;
@@ -17,6 +18,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One account of one provider version, with its secrets resolved.
@@ -32,8 +34,8 @@ record Endpoint(
     Origin origin,
     String basePath,
     long credentialFingerprint) {
-  private static final Setting URL = Setting.required("url");
-  private static final Setting CA_FILE = Setting.optional("ca_file");
+  static final Setting URL = Setting.required("url");
+  static final Setting CA_FILE = Setting.optional("ca_file");
   private static final Setting IDLE_TIMEOUT = Setting.optional("connection_idle_timeout");
 
   /** Below 2 s, the shortest keep-alive timeout among common servers' defaults. */
@@ -76,25 +78,34 @@ record Endpoint(
    * Throws {@link InvalidSettingException} or {@link ConfigurationException}.
    *
    * @param formerSecrets by setting, the values to use instead of those behind the references
+   * @param token from the provider's resolver, if the account uses that
    */
   static Endpoint resolve(
       ProviderDefinition provider,
       String account,
       ConnectorRegistry registry,
       Map<String, String> formerSecrets,
+      TokenCache.@Nullable Token token,
       TimedFileReader reader) {
     Connector connector = registry.getConnector(provider.getConnector());
     Map<String, String> settings = new HashMap<>(provider.getSettingsMap());
     AccountDefinition accountDefinition = Accounts.findAccount(provider, account);
     if (accountDefinition != null) {
       settings.putAll(accountDefinition.getSettingsMap());
-    } else if (!account.isEmpty() && hasAccountsOrSecrets(provider, connector)) {
+    } else if (token == null && !account.isEmpty() && hasAccountsOrSecrets(provider, connector)) {
       throw new InvalidSettingException(
           "account \"%s\" is not listed in the accounts of provider \"%s\""
               .formatted(account, provider.getName()));
     }
     List<String> secrets = new ArrayList<>();
     for (Setting setting : listSettings(connector)) {
+      if (token != null && setting.name().equals(Resolvers.getSuppliedSetting(provider))) {
+        settings.put(setting.name(), token.value);
+        Stream.of(token.value, token.previousValue)
+            .filter(text -> !text.isEmpty())
+            .forEach(secrets::add);
+        continue;
+      }
       String value = settings.get(setting.name());
       if (value == null && setting.required()) {
         throw new InvalidSettingException(
@@ -117,7 +128,9 @@ record Endpoint(
         new Redactor(secrets),
         createOrigin(url, settings, reader),
         url.getRawPath(),
-        Secrets.computeFingerprint(selectCredentials(connector, settings)));
+        token != null
+            ? token.fingerprint
+            : Secrets.computeFingerprint(selectCredentials(connector, settings)));
   }
 
   /** Returns the secrets in {@code settings} that select the account. */

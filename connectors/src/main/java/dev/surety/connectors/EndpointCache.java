@@ -26,6 +26,9 @@ final class EndpointCache {
   private final IdentityHashMap<ProviderDefinition, Map<String, Endpoint>> endpointsByAccount =
       new IdentityHashMap<>();
 
+  private final IdentityHashMap<ProviderDefinition, IdentityHashMap<TokenCache.Token, Endpoint>>
+      endpointsByToken = new IdentityHashMap<>();
+
   /** In the order of their last use. */
   private final LinkedHashMap<SecretsKey, Map<String, String>> secretsByFingerprint =
       new LinkedHashMap<>();
@@ -56,14 +59,25 @@ final class EndpointCache {
     return resolveEndpoint(provider, account, formerSecrets);
   }
 
+  /** Throws as {@link Endpoint#resolve} does. */
+  Endpoint getEndpoint(ProviderDefinition provider, String account, TokenCache.Token token) {
+    return endpointsByToken
+        .computeIfAbsent(provider, key -> new IdentityHashMap<>())
+        .computeIfAbsent(
+            token,
+            key -> Endpoint.resolve(provider, account, registry, Map.of(), token, CALL_READER));
+  }
+
   /** Makes the next call read its secrets again. */
   void evictEndpoints() {
     endpointsByAccount.clear();
+    endpointsByToken.clear();
   }
 
   private Endpoint resolveEndpoint(
       ProviderDefinition provider, String account, Map<String, String> formerSecrets) {
-    Endpoint endpoint = Endpoint.resolve(provider, account, registry, formerSecrets, CALL_READER);
+    Endpoint endpoint =
+        Endpoint.resolve(provider, account, registry, formerSecrets, null, CALL_READER);
     secretsByFingerprint.putLast(
         createKey(provider, account, endpoint.connector(), endpoint.credentialFingerprint()),
         Endpoint.selectCredentials(endpoint.connector(), endpoint.settings()));

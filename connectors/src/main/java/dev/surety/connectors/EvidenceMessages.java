@@ -72,6 +72,7 @@ final class EvidenceMessages {
             .setHandle(handle)
             .setCode(encodeCode(evidence.code(), redactor))
             .setMisconfigured(evidence.kind() == Kind.APPLIED_BUT_MISCONFIGURED)
+            .setAttemptOnly(evidence.kind() == Kind.DECLINED_REQUEST)
             .setInconclusive(evidence.kind() == Kind.INCONCLUSIVE)
             .setReplayed(evidence.kind() == Kind.REFUSED && HttpStatuses.isReplayed(response))
             .setAcknowledged(evidence.kind() == Kind.UNKNOWN && response.getStatus() / 100 == 2)
@@ -129,7 +130,9 @@ final class EvidenceMessages {
       message.setResultAbridged(body.pruned() || hasUnreadableJson(response));
       return;
     }
-    ByteString json = encodeResult(result, redactor);
+    // Any part that pruning has cut is still longer than the short limit.
+    int maxBytes = body.pruned() ? Limits.MAX_SHORT_RESULT_BYTES : Limits.MAX_RESULT_BYTES;
+    ByteString json = encodeResult(result, redactor, maxBytes);
     boolean abridged = json.isEmpty() || hasReplacedBytes(body, json.toStringUtf8());
     message
         .setResultAbridged(abridged)
@@ -152,7 +155,9 @@ final class EvidenceMessages {
       byte[] json = AbridgedResults.abridgeResult(parser).toByteArray();
       var fields = (ObjectNode) Json.decodeTree("result", json);
       fields.properties().removeIf(field -> hasReplacedBytes(body, field.toString()));
-      return fields.isEmpty() ? ByteString.EMPTY : encodeResult(fields, redactor);
+      return fields.isEmpty()
+          ? ByteString.EMPTY
+          : encodeResult(fields, redactor, Limits.MAX_SHORT_RESULT_BYTES);
     } catch (IOException | IllegalArgumentException e) {
       return ByteString.EMPTY; // The effect happened, whatever its result looks like.
     }
@@ -171,36 +176,39 @@ final class EvidenceMessages {
   }
 
   /** Returns compact JSON, or nothing if {@code result} exceeds a limit. */
-  private static ByteString encodeResult(JsonNode result, Redactor redactor) {
-    if (computeMinLength(result, 1) > Limits.MAX_RESULT_BYTES) {
+  private static ByteString encodeResult(JsonNode result, Redactor redactor, int maxBytes) {
+    if (computeMinLength(result, 1) > maxBytes) {
       return ByteString.EMPTY;
     }
     try {
       byte[] json = MAPPER.writeValueAsBytes(redactJson(result, redactor, 1));
-      return json.length > Limits.MAX_RESULT_BYTES
-          ? ByteString.EMPTY
-          : UnsafeByteOperations.unsafeWrap(json);
+      return json.length > maxBytes ? ByteString.EMPTY : UnsafeByteOperations.unsafeWrap(json);
     } catch (JsonProcessingException | IllegalArgumentException e) {
       return ByteString.EMPTY; // The effect happened, whatever its result looks like.
     }
   }
 
+  /** Copies only the containers that have a secret, since a tree can be large. */
+  @SuppressWarnings("ReferenceEquality")
   private static JsonNode redactJson(JsonNode node, Redactor redactor, int depth) {
     if (node.isPojo() || (node.isContainerNode() && depth > Limits.MAX_JSON_DEPTH)) {
       throw new IllegalArgumentException("result: not plain JSON within the depth limit");
     }
-    if (node.isObject()) {
-      ObjectNode copy = MAPPER.createObjectNode();
+    if (node.isContainerNode()) {
+      ObjectNode fields = MAPPER.createObjectNode();
+      ArrayNode elements = MAPPER.createArrayNode();
+      boolean isChanged = false;
       for (Map.Entry<String, JsonNode> field : node.properties()) {
-        copy.set(
-            redactor.redactText(field.getKey()), redactJson(field.getValue(), redactor, depth + 1));
+        String name = redactor.redactText(field.getKey());
+        JsonNode value = redactJson(field.getValue(), redactor, depth + 1);
+        isChanged |= value != field.getValue() || !name.equals(field.getKey());
+        fields.set(name, value);
       }
-      return copy;
-    }
-    if (node.isArray()) {
-      ArrayNode copy = MAPPER.createArrayNode();
-      node.forEach(element -> copy.add(redactJson(element, redactor, depth + 1)));
-      return copy;
+      for (int index = 0; node.isArray() && index < node.size(); index++) {
+        elements.add(redactJson(node.get(index), redactor, depth + 1));
+        isChanged |= elements.get(index) != node.get(index);
+      }
+      return !isChanged ? node : node.isObject() ? fields : elements;
     }
     String text = node.asText();
     String redacted = redactor.redactText(text);
@@ -212,7 +220,7 @@ final class EvidenceMessages {
       case UNKNOWN, UNCONFIRMED -> EvidenceKind.EVIDENCE_KIND_UNKNOWN;
       case UNTRACEABLE -> EvidenceKind.EVIDENCE_KIND_UNTRACEABLE;
       case APPLIED, APPLIED_BUT_MISCONFIGURED -> EvidenceKind.EVIDENCE_KIND_APPLIED;
-      case DECLINED -> EvidenceKind.EVIDENCE_KIND_DECLINED;
+      case DECLINED, DECLINED_REQUEST -> EvidenceKind.EVIDENCE_KIND_DECLINED;
       case DECLINED_PENDING_ABORT -> EvidenceKind.EVIDENCE_KIND_DECLINED_PENDING_ABORT;
       case ABORTED -> EvidenceKind.EVIDENCE_KIND_ABORTED;
       case INVALID -> EvidenceKind.EVIDENCE_KIND_INVALID;

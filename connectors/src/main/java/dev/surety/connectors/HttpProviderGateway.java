@@ -9,7 +9,9 @@ import static dev.surety.protocol.RefusalScope.REFUSAL_SCOPE_TARGET;
 
 import dev.surety.core.effect.Contracts;
 import dev.surety.core.effect.ReplyDeclarations;
+import dev.surety.core.effect.Resolvers;
 import dev.surety.core.port.Clock;
+import dev.surety.core.port.CredentialStatus;
 import dev.surety.core.port.ProviderCall;
 import dev.surety.core.port.ProviderGateway;
 import dev.surety.protocol.Accounts;
@@ -34,6 +36,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -50,6 +53,7 @@ public final class HttpProviderGateway implements ProviderGateway {
 
   private final ContextInternal context;
   private final EndpointCache endpoints;
+  private final ResolvedTokens resolvedTokens;
   private final LocalDeclarations localDeclarations;
   private final Clock clock;
   private final ProviderBudgets budgets;
@@ -80,6 +84,7 @@ public final class HttpProviderGateway implements ProviderGateway {
     this.budgets = budgets;
     this.context = (ContextInternal) context;
     endpoints = new EndpointCache(registry);
+    resolvedTokens = new ResolvedTokens(budgets.tokens, this.context.nettyEventLoop(), clock);
     localDeclarations = new LocalDeclarations(localProviders);
     this.clock = clock;
     killDeadlines = new KillDeadlines(killTimer);
@@ -89,11 +94,33 @@ public final class HttpProviderGateway implements ProviderGateway {
 
   @Override
   public void startCall(ProviderCall call, Consumer<Evidence> onEvidence) {
-    startExchange(
-        call,
+    if (!context.nettyEventLoop().inEventLoop()) {
+      throw new IllegalStateException(
+          "startCall: expected the gateway's event loop, actual " + Thread.currentThread());
+    }
+    Consumer<Evidence> report =
         call.kind() == CallKind.CALL_KIND_CLEANUP
             ? onEvidence.andThen(evidence -> logCleanupFailure(call, evidence))
-            : onEvidence);
+            : onEvidence;
+    long startNs = clock.getMonotonicNs();
+    if (Resolvers.usesResolver(call.provider(), call.obligation().getRequest().getAccount())) {
+      resolvedTokens.obtainToken(
+          call, token -> startExchange(call, token, startNs, report), report);
+    } else {
+      startExchange(call, null, startNs, report);
+    }
+  }
+
+  @Override
+  public CredentialStatus getCredentialStatus(ProviderDefinition provider, String account) {
+    return Resolvers.usesResolver(provider, account)
+        ? budgets.tokens.getStatus(ResolverSettings.of(provider), account, clock)
+        : CredentialStatus.USABLE;
+  }
+
+  @Override
+  public void resolveCredentials(ProviderDefinition provider, String account, Runnable onDone) {
+    resolvedTokens.resolveToken(provider, account, onDone);
   }
 
   /** A settled obligation stores no evidence, so only the log shows this failure. */
@@ -108,19 +135,23 @@ public final class HttpProviderGateway implements ProviderGateway {
     }
   }
 
-  private void startExchange(ProviderCall call, Consumer<Evidence> onEvidence) {
-    if (!context.nettyEventLoop().inEventLoop()) {
-      throw new IllegalStateException(
-          "startCall: expected the gateway's event loop, actual " + Thread.currentThread());
-    }
+  private void startExchange(
+      ProviderCall call,
+      TokenCache.@Nullable Token token,
+      long startNs,
+      Consumer<Evidence> onEvidence) {
+    String account = call.obligation().getRequest().getAccount();
     Endpoint endpoint = null;
     Exchange exchange;
     try {
       endpoint =
-          getEndpoint(
-              call.provider(),
-              call.obligation().getRequest().getAccount(),
-              call.credentialFingerprint());
+          token == null
+              ? endpoints.getEndpoint(
+                  requireDeclarations(call.provider(), account),
+                  account,
+                  call.credentialFingerprint())
+              : endpoints.getEndpoint(
+                  requireDeclarations(call.provider(), account), account, token);
       exchange = Objects.requireNonNull(buildExchange(call, endpoint), "exchange");
     } catch (Throwable e) { // A connector's libraries can throw any Error.
       Evidence refusal =
@@ -138,19 +169,20 @@ public final class HttpProviderGateway implements ProviderGateway {
             killDeadlines,
             call,
             endpoint,
-            exchange,
+            token == null ? exchange : resolvedTokens.watchExchange(exchange, token),
+            startNs,
             onEvidence)
         .start();
   }
 
-  /** Throws as {@link Endpoint#resolve} does, and if a required declaration is missing. */
-  private Endpoint getEndpoint(ProviderDefinition stored, String account, long fingerprint) {
+  /** Returns {@code stored} with this node's declarations, or throws if one is missing. */
+  private ProviderDefinition requireDeclarations(ProviderDefinition stored, String account) {
     ProviderDefinition provider = addLocalDeclarations(stored);
     String error = ReplyDeclarations.findMissingDeclaration(provider, account);
     if (error != null) {
       throw new InvalidSettingException(error);
     }
-    return endpoints.getEndpoint(provider, account, fingerprint);
+    return provider;
   }
 
   @Override
@@ -173,7 +205,10 @@ public final class HttpProviderGateway implements ProviderGateway {
   @Override
   public long getCredentialFingerprint(ProviderDefinition provider, String account) {
     try {
-      return getEndpoint(provider, account, 0).credentialFingerprint();
+      ProviderDefinition declared = requireDeclarations(provider, account);
+      return Resolvers.usesResolver(provider, account)
+          ? budgets.tokens.getFingerprint(ResolverSettings.of(provider), account)
+          : endpoints.getEndpoint(declared, account, 0).credentialFingerprint();
     } catch (Throwable e) {
       return UNREADABLE_CREDENTIALS; // The call's evidence reports the error.
     }

@@ -7,10 +7,10 @@ import java.util.Set;
 
 /**
  * Shortens a JSON text that arrives in chunks: drops whitespace, and truncates each string to a
- * length at which a result that contains it is still too long for an outcome.
+ * length at which a result that contains it is still too long for a short result.
  */
 final class JsonAbridger {
-  private static final int MAX_STRING_LENGTH = 2 * Limits.MAX_RESULT_BYTES;
+  private static final int MAX_STRING_LENGTH = 2 * Limits.MAX_SHORT_RESULT_BYTES;
   private static final int UNICODE_ESCAPE_DIGIT_COUNT = 4;
   private static final Set<Byte> BYTE_ORDER_MARK = Set.of((byte) 0xEF, (byte) 0xBB, (byte) 0xBF);
 

@@ -12,10 +12,14 @@ import java.util.Optional;
 
 /**
  * Bounds the number of values in a JSON text, because its tree takes up to 50 times its length. An
- * array or object loses values only once it is too long for a result. A root object loses no field.
+ * array or object loses values only once it is too long for a short result. A root object loses no
+ * field.
  */
 final class JsonPruner {
   static final int MAX_VALUE_COUNT = 100_000;
+
+  /** Has room for a whole result and the document around it. */
+  private static final int MAX_WHOLE_LENGTH = Limits.MAX_RESULT_BYTES + (16 << 10);
 
   private static final JsonFactory JSON =
       JsonFactory.builder().disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES).build();
@@ -33,7 +37,7 @@ final class JsonPruner {
 
   /** Returns nothing if {@code text} is within the bound. Throws if it cannot be made to fit. */
   static Optional<String> pruneJson(String text) throws IOException {
-    if (text.length() <= MAX_VALUE_COUNT || !hasTooManyValues(text)) {
+    if (text.length() <= MAX_WHOLE_LENGTH || !isDense(text)) {
       return Optional.empty();
     }
     var output = new StringWriter();
@@ -46,6 +50,11 @@ final class JsonPruner {
       }
     }
     return Optional.of(output.toString());
+  }
+
+  /** Whether {@code text} exceeds the bound. It is still not pruned if it can be a whole result. */
+  static boolean isDense(String text) {
+    return text.length() > MAX_VALUE_COUNT && hasTooManyValues(text);
   }
 
   private static boolean hasTooManyValues(String text) {
@@ -76,7 +85,7 @@ final class JsonPruner {
   }
 
   private void copyElements() throws IOException {
-    int endIndex = getOutputLength() + Limits.MAX_RESULT_BYTES;
+    int endIndex = getOutputLength() + Limits.MAX_SHORT_RESULT_BYTES;
     // A lookup searches the list of a page, which may use half of the bound.
     boolean isRootField = parser.getParsingContext().getNestingDepth() == 2;
     while (parser.nextToken() != JsonToken.END_ARRAY) {
@@ -92,13 +101,14 @@ final class JsonPruner {
   /** Keeps further scalars than containers, so that an id after a long list survives. */
   private void copyFields() throws IOException {
     boolean isRoot = parser.getParsingContext().getNestingDepth() == 1;
-    int endIndex = getOutputLength() + Limits.MAX_RESULT_BYTES;
+    int endIndex = getOutputLength() + Limits.MAX_SHORT_RESULT_BYTES;
     int scalarLength = 0;
     while (parser.nextToken() != JsonToken.END_OBJECT) {
       String name = parser.currentName();
       boolean scalar = parser.nextToken().isScalarValue();
       int startIndex = getOutputLength();
-      if (isRoot || (scalar ? scalarLength <= Limits.MAX_RESULT_BYTES : startIndex <= endIndex)) {
+      if (isRoot
+          || (scalar ? scalarLength <= Limits.MAX_SHORT_RESULT_BYTES : startIndex <= endIndex)) {
         generator.writeFieldName(name);
         copyValue();
         scalarLength += scalar ? getOutputLength() - startIndex : 0;

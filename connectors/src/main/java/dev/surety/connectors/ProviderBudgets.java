@@ -10,10 +10,15 @@ public final class ProviderBudgets {
 
   final ReplyMemory mediumReplies;
   final ReplyMemory largeReplies;
+  final TokenCache tokens;
   final FairExecutor replyParser = new FairExecutor("reply-parser", /* coresPerThread= */ 4);
+
+  /** The tree of a {@linkplain JsonPruner#isDense dense} result takes up to 50 MiB. */
+  final Object denseReplyLock = new Object();
 
   private ProviderBudgets(NodeMemory memory, int connectionCount) {
     connections = new ResourceBudget(connectionCount);
+    tokens = new TokenCache(memory.tokenCacheBytes);
     mediumReplies = new ReplyMemory(memory.mediumReplies);
     largeReplies = new ReplyMemory(memory.largeReplies);
   }

@@ -1,6 +1,7 @@
 package dev.surety.connectors;
 
 import dev.surety.core.effect.ReplyDeclarations;
+import dev.surety.core.effect.Resolvers;
 import dev.surety.protocol.AccountDefinition;
 import dev.surety.protocol.CallLimit;
 import dev.surety.protocol.InputValidator;
@@ -12,6 +13,7 @@ import dev.surety.protocol.SentEvents;
 import dev.surety.protocol.StalenessPolicy;
 import dev.surety.sdk.connector.Connector;
 import dev.surety.sdk.connector.Contract;
+import dev.surety.sdk.connector.InvalidSettingException;
 import dev.surety.sdk.connector.Setting;
 import java.io.IOException;
 import java.io.InputStream;
@@ -43,11 +45,17 @@ public final class ProviderConfiguration {
   static final long DEFAULT_MAX_SENDER_PAUSE_MS = Duration.ofMinutes(10).toMillis();
   static final long DEFAULT_POLL_INTERVAL_MS = 250;
 
+  /** In levels of mappings and lists. */
+  private static final int MAX_SUCCESS_DEPTH = 2;
+
+  private static final int MAX_STRUCTURE_DEPTH = 7;
+
   private static final List<String> LIMIT_KEYS = List.of("rate_limit", "concurrency");
   private static final List<String> PROVIDER_KEYS =
       List.of(
           "connector",
           "contract",
+          Resolvers.SECTION,
           "call_timeout",
           "doubt_timeout",
           "refusal_timeout",
@@ -68,6 +76,7 @@ public final class ProviderConfiguration {
           "request_lifetime",
           "enforces_deadline",
           "caches_errors",
+          "repeatable",
           "not_applied_statuses");
 
   private ProviderConfiguration() {}
@@ -100,10 +109,11 @@ public final class ProviderConfiguration {
   /** Parses the value of one entry of {@code provider}'s accounts. */
   public static AccountDefinition parseAccount(
       ProviderDefinition provider, String yaml, ConnectorRegistry registry) {
-    return parseAccount(
-        provider,
-        YamlMapping.parseDocument(new StringReader(yaml)),
-        registry.getConnector(provider.getConnector()));
+    Connector connector = registry.getConnector(provider.getConnector());
+    YamlMapping section = YamlMapping.parseDocument(new StringReader(yaml));
+    AccountDefinition account = parseAccount(provider, section, connector);
+    validateContract(provider, account.getSettingsMap(), section, connector);
+    return account;
   }
 
   private static AccountDefinition parseAccount(
@@ -161,6 +171,7 @@ public final class ProviderConfiguration {
     Contract configured = parseContract(contract);
     definition
         .putAllSettings(parseSettings(provider, connector))
+        .putAllSettings(ResolverSettings.parseSection(provider, connector))
         .setCallTimeoutMs(parseTimeoutMs(provider, "call_timeout", DEFAULT_CALL_TIMEOUT_MS))
         .setDoubtTimeoutMs(parseTimeoutMs(provider, "doubt_timeout", DEFAULT_DOUBT_TIMEOUT_MS))
         .setRefusalTimeoutMs(parseTimeoutMs(provider, "refusal_timeout", 0))
@@ -172,7 +183,7 @@ public final class ProviderConfiguration {
     parseNestedLimit(provider.getMapping("per_account"), definition::setAccountLimit);
     parseNestedLimit(provider.getMapping("per_target"), definition::setTargetLimit);
     YamlMapping accounts = provider.getMapping("accounts");
-    if (accounts.getKeys().isEmpty()) {
+    if (accounts.getKeys().isEmpty() || Resolvers.hasResolver(definition)) {
       requireSettings(definition, provider, settings);
     }
     for (String accountName : accounts.getKeys()) {
@@ -181,14 +192,47 @@ public final class ProviderConfiguration {
           accountName, parseAccount(definition, accounts.getMapping(accountName), connector));
     }
     definition.setContract(
-        provider.evaluateAt(
-            "contract", () -> ContractMessages.toMessage(connector.declareContract(configured))));
+        provider.evaluateAt("contract", () -> declareContract(connector, configured)));
+    validateContract(definition, definition.getSettingsMap(), provider, connector);
+    definition
+        .getAccountsMap()
+        .forEach(
+            (accountName, account) ->
+                validateContract(
+                    definition,
+                    account.getSettingsMap(),
+                    accounts.getMapping(accountName),
+                    connector));
     contract
         .parseValue(
             ReplyDeclarations.LOOKUP_RETENTION, ProviderConfiguration::parsePositiveDurationMs)
         .ifPresent(definition.getContractBuilder()::setLookupRetentionMs);
     requireDeclarations(definition, provider, contract);
     return definition.build();
+  }
+
+  private static dev.surety.protocol.Contract declareContract(
+      Connector connector, Contract configured) {
+    Contract declared = connector.declareContract(configured);
+    if (configured.repeatable() && !declared.repeatable()) {
+      throw new ConfigurationException(
+          "the connector " + connector.getName() + " cannot be repeatable");
+    }
+    return ContractMessages.toMessage(declared);
+  }
+
+  private static void validateContract(
+      ProviderDefinitionOrBuilder provider,
+      Map<String, String> settings,
+      YamlMapping section,
+      Connector connector) {
+    if (connector instanceof StructuredSettings structured) {
+      try {
+        structured.validateContract(settings, ContractMessages.fromMessage(provider.getContract()));
+      } catch (InvalidSettingException e) {
+        throw section.createError(String.valueOf(e.getMessage()));
+      }
+    }
   }
 
   private static void requireDeclarations(
@@ -221,9 +265,13 @@ public final class ProviderConfiguration {
     for (Setting setting : Endpoint.listSettings(connector)) {
       String key = setting.name();
       Function<String, String> parser = text -> Endpoint.validateSetting(connector, setting, text);
+      boolean isStructured =
+          connector instanceof StructuredSettings structured
+              && structured.listStructuredSettings().contains(key);
       Optional<String> value =
-          key.equals(ReplyDeclarations.SUCCESS)
-              ? section.parseValueOrMapping(key, parser)
+          isStructured || key.equals(ReplyDeclarations.SUCCESS)
+              ? section.parseValueOrMapping(
+                  key, isStructured ? MAX_STRUCTURE_DEPTH : MAX_SUCCESS_DEPTH, parser)
               : section.parseValue(key, parser);
       value.ifPresent(text -> values.put(key, text));
     }
@@ -236,6 +284,8 @@ public final class ProviderConfiguration {
       String key = setting.name();
       if (setting.required()
           && !provider.containsSettings(key)
+          && !(Resolvers.hasResolver(provider)
+              && key.equals(Resolvers.getSuppliedSetting(provider)))
           && !section.getKeys().contains(key)) {
         throw section.createError(key, "is required");
       }
@@ -248,6 +298,7 @@ public final class ProviderConfiguration {
         Contract.builder()
             .abort(parseFlag(section, "abort"))
             .enforcesDeadline(parseFlag(section, "enforces_deadline"))
+            .repeatable(parseFlag(section, "repeatable"))
             .cachesErrors(parseFlag(section, "caches_errors"))
             .notAppliedStatuses(
                 Set.copyOf(

@@ -173,7 +173,7 @@ final class ProviderDialer {
   }
 
   /** Reads the JVM's trust store or {@code trustedPem}, so it must not run on an event loop. */
-  private static SslContext createTlsContext(String trustedPem, SslProvider provider) {
+  static SslContext createTlsContext(String trustedPem, SslProvider provider) {
     SslContextBuilder builder =
         SslContextBuilder.forClient()
             .sslProvider(provider)

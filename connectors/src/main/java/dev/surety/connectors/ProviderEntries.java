@@ -1,7 +1,10 @@
 package dev.surety.connectors;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import dev.surety.core.effect.ReplyDeclarations;
+import dev.surety.core.effect.Resolvers;
 import dev.surety.core.metadata.OriginRules;
 import dev.surety.protocol.AccountDefinition;
 import dev.surety.protocol.Accounts;
@@ -10,6 +13,7 @@ import dev.surety.protocol.Contract;
 import dev.surety.protocol.OverduePolicy;
 import dev.surety.protocol.ProviderDefinition;
 import dev.surety.protocol.TerminalText;
+import dev.surety.sdk.Json;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -31,7 +35,7 @@ import org.yaml.snakeyaml.representer.Representer;
  */
 public final class ProviderEntries {
   private static final List<String> SECTIONS =
-      List.of("contract", "staleness", "per_account", "per_target", "accounts");
+      List.of("contract", Resolvers.SECTION, "staleness", "per_account", "per_target", "accounts");
 
   /** Only a connector declares these. */
   private static final List<String> CONNECTOR_PROMISES = List.of("prepare", "cleanup");
@@ -60,6 +64,13 @@ public final class ProviderEntries {
     entries.put("connector", provider.getConnector());
     entries.putAll(new TreeMap<>(provider.getSettingsMap()));
     removeReplacedStates(provider, entries);
+    if (provider.getConnector().equals(ReplyDeclarations.REST_CONNECTOR)
+        && registry.getConnector(provider.getConnector())
+            instanceof StructuredSettings structured) {
+      structured
+          .listStructuredSettings()
+          .forEach(key -> entries.computeIfPresent(key, (name, json) -> parseMapping(json)));
+    }
     getConfiguredContract(provider, registry)
         .getAllFields()
         .forEach((field, value) -> addContractEntry(entries, field.getName(), value));
@@ -139,6 +150,10 @@ public final class ProviderEntries {
     removeReplacedStates(provider, keys);
     addLimit(account.getLimit(), keys::put);
     return keys;
+  }
+
+  private static Object parseMapping(Object json) {
+    return Json.decode("setting", json.toString().getBytes(UTF_8), Object.class);
   }
 
   /** The applied_states of release 0.3.0 stay listed until a success beside them replaces them. */

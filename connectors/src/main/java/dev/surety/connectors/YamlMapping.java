@@ -124,40 +124,50 @@ final class YamlMapping {
         .map(entry -> parseScalar(key, entry.getValueNode(), parser));
   }
 
-  /** Like {@link #parseValue}, but passes a mapping as compact JSON. */
-  <T> Optional<T> parseValueOrMapping(String key, Function<String, T> parser) {
+  /**
+   * Like {@link #parseValue}, but passes a mapping of up to {@code maxDepth} levels as compact
+   * JSON.
+   */
+  <T> Optional<T> parseValueOrMapping(String key, int maxDepth, Function<String, T> parser) {
     NodeTuple entry = entries.get(key);
     return entry != null && entry.getValueNode() instanceof MappingNode
-        ? Optional.of(getMapping(key).toJson())
+        ? Optional.of(getMapping(key).toJson(maxDepth - 1))
             .map(json -> evaluateAt(key, () -> parser.apply(json.toString())))
         : parseValue(key, parser);
   }
 
-  /** Each value is a scalar or a list of scalars. */
-  private ObjectNode toJson() {
+  private ObjectNode toJson(int remainingDepth) {
     ObjectNode result = JsonNodeFactory.instance.objectNode();
     new TreeMap<>(entries)
         .forEach(
-            (key, entry) -> {
-              if (entry.getValueNode() instanceof SequenceNode sequence) {
-                result
-                    .putArray(key)
-                    .addAll(sequence.getValue().stream().map(item -> toJson(key, item)).toList());
-              } else {
-                result.set(key, toJson(key, entry.getValueNode()));
-              }
-            });
+            (key, entry) -> result.set(key, toJson(key, entry.getValueNode(), remainingDepth)));
     return result;
   }
 
   /** YAML versions disagree on the type of other spellings, such as yes and 010, so they fail. */
-  private JsonNode toJson(String key, Node node) {
+  private JsonNode toJson(String key, Node node, int remainingDepth) {
+    if (remainingDepth > 0 && node instanceof SequenceNode sequence) {
+      return JsonNodeFactory.instance
+          .arrayNode()
+          .addAll(
+              sequence.getValue().stream()
+                  .map(item -> toJson(key, item, remainingDepth - 1))
+                  .toList());
+    }
+    if (remainingDepth > 0 && node instanceof MappingNode) {
+      var mapping = new YamlMapping(getPath(key), getLine(key));
+      mapping.addEntries(node);
+      return mapping.toJson(remainingDepth - 1);
+    }
     if (!(node instanceof ScalarNode scalar)) {
       throw createError(key, "expected a single value, actual a " + node.getNodeId());
     }
     String text = scalar.getValue();
     if (scalar.getTag().equals(Tag.STR)) {
       return TextNode.valueOf(text);
+    }
+    if (text.isEmpty()) {
+      throw createError(key, "has no value. Quote a value that starts with \"{\"");
     }
     if (!JSON_LITERAL.matcher(text).matches()) {
       throw createError(
@@ -211,6 +221,11 @@ final class YamlMapping {
               .collect(Collectors.joining(",", "{", "}"));
       default -> throw new IllegalArgumentException("node: unexpected " + node.getNodeId());
     };
+  }
+
+  /** Returns an error about the mapping as a whole. */
+  ConfigurationException createError(String problem) {
+    return createError(line, path.isEmpty() ? "document" : path, problem);
   }
 
   ConfigurationException createError(String key, String problem) {

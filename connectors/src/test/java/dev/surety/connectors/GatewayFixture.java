@@ -138,6 +138,18 @@ final class GatewayFixture implements Clock, AutoCloseable {
     return result.join();
   }
 
+  /** Waits for one request to the resolver, if the token is missing, and returns its error. */
+  String resolveCredentials() {
+    var done = new CompletableFuture<Void>();
+    gateway.resolveCredentials(provider, request.getAccount(), () -> done.complete(null));
+    done.orTimeout(60, TimeUnit.SECONDS).join();
+    return gateway.getCredentialStatus(provider, request.getAccount()).error();
+  }
+
+  boolean hasCredentials() {
+    return gateway.getCredentialStatus(provider, request.getAccount()).isUsable();
+  }
+
   Evidence runCall(CallKind kind) {
     return startCall(kind).join();
   }

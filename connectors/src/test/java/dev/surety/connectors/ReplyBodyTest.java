@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.surety.protocol.Evidence;
 import dev.surety.protocol.EvidenceKind;
+import dev.surety.protocol.Limits;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Arrays;
@@ -131,9 +132,24 @@ class ReplyBodyTest {
   @Test
   void buildsNoUnboundedTreeAfterAnOverlongName() {
     String body =
-        "{\"%s\":[%s1],\"state\":\"applied\"}".formatted("x".repeat(60_000), "1,".repeat(200_000));
+        "{\"%s\":[%s1],\"state\":\"applied\"}".formatted("x".repeat(60_000), "1,".repeat(600_000));
 
     assertThat(fixture.runCall(CALL_KIND_SEND, 200, body).getMessage()).contains("cannot read");
+  }
+
+  @Test
+  void keepsAResultOfExactlyTheLimitWhole() {
+    String text = '"' + "x".repeat(Limits.MAX_RESULT_BYTES - 2) + '"';
+    String numbers = "[" + "1,".repeat(Limits.MAX_RESULT_BYTES / 2 - 2) + "10]";
+
+    for (String result : List.of(text, numbers)) {
+      Evidence evidence =
+          fixture.runCall(CALL_KIND_SEND, 200, "{\"state\":\"applied\",\"result\":" + result + "}");
+
+      assertThat(evidence.getResultAbridged()).isFalse();
+      assertThat(evidence.getResultJson().size()).isEqualTo(Limits.MAX_RESULT_BYTES);
+      assertThat(evidence.getResultJson().toStringUtf8().equals(result)).isTrue();
+    }
   }
 
   @Test
@@ -146,7 +162,7 @@ class ReplyBodyTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"%s, 70000", "%s, 9000000", "'{\"text\":\"%s\"}', 70000", "'\"%s\"', 9000000"})
+  @CsvSource({"%s, 1048575", "%s, 9000000", "'{\"text\":\"%s\"}', 1048566", "'\"%s\"', 9000000"})
   void marksEveryResultThatIsTooLargeAsAbridged(String format, int length) {
     Evidence evidence = fixture.runCall(CALL_KIND_SEND, 200, format.formatted("x".repeat(length)));
 

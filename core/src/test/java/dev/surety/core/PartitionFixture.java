@@ -5,6 +5,7 @@ import dev.surety.core.leader.PartitionSettings;
 import dev.surety.core.partition.Partition;
 import dev.surety.core.port.ArchivedLog;
 import dev.surety.core.port.Clock;
+import dev.surety.core.port.CredentialStatus;
 import dev.surety.core.port.LeaderLog;
 import dev.surety.core.port.LocalProcess;
 import dev.surety.core.port.PartitionPorts;
@@ -126,6 +127,11 @@ final class PartitionFixture
 
   ToLongFunction<ProviderDefinition> fingerprintResolver = definition -> credentialFingerprint;
 
+  Function<String, CredentialStatus> credentialStatus = account -> CredentialStatus.USABLE;
+
+  /** The callbacks of the requests to the resolver that wait for {@link #finishResolutions}. */
+  final List<Runnable> resolutions = new ArrayList<>();
+
   boolean peersReachable = true;
   boolean forwardingFails;
   boolean losesSentResponses;
@@ -218,6 +224,7 @@ final class PartitionFixture
     }
     tasks.clear();
     stalledReplies.clear();
+    resolutions.clear();
     queuedRequests.clear();
     term++;
     var ports =
@@ -345,6 +352,13 @@ final class PartitionFixture
     runUntilIdle();
   }
 
+  void finishResolutions(CredentialStatus status) {
+    credentialStatus = account -> status;
+    tasks.addAll(resolutions);
+    resolutions.clear();
+    runUntilIdle();
+  }
+
   void resumeCommits() {
     commitsStalled = false;
     applyStalledCommits();
@@ -437,6 +451,16 @@ final class PartitionFixture
   @Override
   public long getCredentialFingerprint(ProviderDefinition definition, String account) {
     return fingerprintResolver.applyAsLong(definition);
+  }
+
+  @Override
+  public CredentialStatus getCredentialStatus(ProviderDefinition definition, String account) {
+    return credentialStatus.apply(account);
+  }
+
+  @Override
+  public void resolveCredentials(ProviderDefinition definition, String account, Runnable onDone) {
+    resolutions.add(onDone);
   }
 
   @Override

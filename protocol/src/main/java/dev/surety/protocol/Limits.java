@@ -25,7 +25,10 @@ public final class Limits {
   public static final int MAX_OUTPUT_COUNT = 10_000;
 
   /** A provider's result. A longer one is abridged. */
-  public static final int MAX_RESULT_BYTES = 64 << 10;
+  public static final int MAX_RESULT_BYTES = 1 << 20;
+
+  /** A result that an operator enters, or any result below feature version 3. */
+  public static final int MAX_SHORT_RESULT_BYTES = 64 << 10;
 
   /** An error or a provider's message, in characters. A longer one is truncated. */
   public static final int MAX_MESSAGE_LENGTH = 4096;

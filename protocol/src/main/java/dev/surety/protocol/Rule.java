@@ -66,10 +66,14 @@ public enum Rule {
   ABORT_AS_PROOF(2),
   /** An obligation records that its attempts refuse unknown payload fields. */
   CHECKED_PAYLOADS(3),
-  /** A rejection has the provider's code, and a result may have up to 1 MiB. */
+  /**
+   * A rejection can have a code and concern only its attempt, and a result may have up to 1 MiB.
+   */
   DETAILED_OUTCOMES(3),
   /** Lane heads and deadlines are indexed. */
   OBLIGATION_INDEXES(3),
+  /** A provider can be repeatable, and can have operations and a resolver of credentials. */
+  REST_PROVIDERS(3),
   /** A provider stores success and lookup_retention. */
   REPLY_DECLARATIONS(3),
   /** An unconfirmed send that a lookup does not find is repeated within its key window. */

@@ -34,6 +34,14 @@ public final class LegalContracts {
     return contracts;
   }
 
+  /** Returns the only contract with {@code repeatable}, which {@link #listContracts} omits. */
+  public static Contract createRepeatable(long requestLifetimeMs) {
+    return Contract.newBuilder()
+        .setRepeatable(true)
+        .setRequestLifetimeMs(requestLifetimeMs)
+        .build();
+  }
+
   private static boolean isLegal(Contract.Builder contract) {
     return (contract.hasKeyRetentionMs() || contract.hasRequestLifetimeMs())
         && (!contract.getEnforcesDeadline() || contract.hasRequestLifetimeMs())

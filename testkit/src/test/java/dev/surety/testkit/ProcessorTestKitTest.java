@@ -361,8 +361,19 @@ class ProcessorTestKitTest {
   }
 
   @Test
+  void resultOfOneMebibyteIsWhole() {
+    String result = "x".repeat((1 << 20) - 2);
+    provider.enqueueReplies(Reply.applied(result));
+
+    append("a");
+
+    var outcome = (Outcome.Fulfilled) kit.getOutcomes("s").getFirst();
+    assertThat(outcome.resultAs(String.class).equals(result)).isTrue();
+  }
+
+  @Test
   void abridgedResultCannotBeReadAsAWholeOne() {
-    provider.enqueueReplies(Reply.applied(Map.of("log", "x".repeat(70_000), "id", "charge-1")));
+    provider.enqueueReplies(Reply.applied(Map.of("log", "x".repeat(1 << 20), "id", "charge-1")));
 
     append("a");
 

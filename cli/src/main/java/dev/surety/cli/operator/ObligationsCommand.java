@@ -139,6 +139,7 @@ public final class ObligationsCommand {
           new Column<>("State", STATE.formatCell()),
           createColumn("Waiting", "waiting_detail"),
           createColumn("Withdrawn", "withdrawn"),
+          createColumn("Code", "code"),
           createColumn("Message", "message"),
           new Column<>("Result", ObligationsCommand::formatResult),
           createColumn("Decided by", "operator"),

@@ -333,11 +333,20 @@ public final class ProvidersCommand {
       conditions.add("failing targets: " + provider.get("failing_target_count"));
     }
     for (String figure :
-        List.of("withheld", "refused", "outdated_settings", "unanswered", "failing_cleanup")) {
+        List.of(
+            "withheld",
+            "refused",
+            "outdated_settings",
+            "unanswered",
+            "awaiting_credentials",
+            "failing_cleanup")) {
       long count = provider.path(figure + "_count").asLong();
       if (count > 0) {
         conditions.add(figure.replace('_', ' ') + ": " + count);
       }
+    }
+    if (provider.path("credentials_error").isTextual()) {
+      conditions.add("credentials: " + provider.get("credentials_error").asText());
     }
     if (!provider.path("complete").asBoolean(true)) {
       conditions.add("incomplete");

@@ -1,13 +1,17 @@
 package dev.surety.connectors.http;
 
-import com.fasterxml.jackson.core.JsonFactory;
-import com.fasterxml.jackson.core.JsonParser;
+import static dev.surety.connectors.http.HttpReplies.THROTTLE_SCOPE;
+import static dev.surety.connectors.http.HttpReplies.addThrottleScope;
+import static dev.surety.connectors.http.HttpReplies.createUnconfirmed;
+import static dev.surety.connectors.http.HttpReplies.describeResponse;
+import static dev.surety.connectors.http.HttpReplies.isCutOff;
+import static dev.surety.connectors.http.HttpReplies.readResult;
+
 import com.fasterxml.jackson.core.JsonPointer;
-import com.fasterxml.jackson.core.io.JsonEOFException;
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.TextNode;
 import dev.surety.connectors.HttpStatuses;
+import dev.surety.connectors.ParseCache;
 import dev.surety.core.effect.ReplyDeclarations;
 import dev.surety.sdk.connector.Call;
 import dev.surety.sdk.connector.Connector;
@@ -18,12 +22,9 @@ import dev.surety.sdk.connector.InvalidSettingException;
 import dev.surety.sdk.connector.ProviderRequest;
 import dev.surety.sdk.connector.ProviderResponse;
 import dev.surety.sdk.connector.Setting;
-import java.io.IOException;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
-import java.util.concurrent.ConcurrentHashMap;
 
 /** Surety's own wire protocol, as in docs/connectors.md. The operator states the contract. */
 public final class HttpConnector implements Connector {
@@ -31,26 +32,11 @@ public final class HttpConnector implements Connector {
   private static final String BEARER_TOKEN = "token";
 
   private static final Setting SUCCESS = Setting.optional(ReplyDeclarations.SUCCESS);
-  private static final Setting THROTTLE_SCOPE = Setting.optional("throttle_scope");
-  private static final Map<String, Evidence.Scope> THROTTLE_SCOPES =
-      Map.of(
-          "account",
-          Evidence.Scope.ACCOUNT,
-          "target",
-          Evidence.Scope.TARGET,
-          "provider",
-          Evidence.Scope.PROVIDER);
   private static final JsonPointer STATE_POINTER = JsonPointer.compile("/state");
   private static final Set<String> UNAPPLIED_STATES =
       Set.of("pending", "declined", "aborted", "absent", "invalid");
 
-  /** Parsing the setting for each send would cost as much as reading its response. */
-  private static final int MAX_CACHED_RULE_COUNT = 1_024;
-
-  private static final JsonFactory JSON =
-      JsonFactory.builder().disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES).build();
-
-  private final Map<String, SuccessRule> rulesByText = new ConcurrentHashMap<>();
+  private final ParseCache<SuccessRule> rules = new ParseCache<>(SuccessRule::parse);
 
   @Override
   public String getName() {
@@ -70,8 +56,8 @@ public final class HttpConnector implements Connector {
   public void validateSetting(Setting setting, String value) {
     if (setting.equals(SUCCESS)) {
       SuccessRule.parse(value);
-    } else if (setting.equals(THROTTLE_SCOPE) && !THROTTLE_SCOPES.containsKey(value)) {
-      throw new InvalidSettingException("expected provider, account or target, actual " + value);
+    } else if (setting.equals(THROTTLE_SCOPE)) {
+      HttpReplies.validateThrottleScope(value);
     }
   }
 
@@ -125,10 +111,7 @@ public final class HttpConnector implements Connector {
     if (text == null) {
       throw new InvalidSettingException("success: is not set. " + ReplyDeclarations.SUCCESS_REMEDY);
     }
-    if (rulesByText.size() > MAX_CACHED_RULE_COUNT) {
-      rulesByText.clear();
-    }
-    return rulesByText.computeIfAbsent(text, SuccessRule::parse);
+    return rules.parseText(text);
   }
 
   private static String getKeyPath(Call call) {
@@ -193,8 +176,7 @@ public final class HttpConnector implements Connector {
       return readFailure(call, response, state);
     }
     if (isCutOff(response)) {
-      return Evidence.unknown(
-          "the connection closed within the body of " + describeResponse(response));
+      return HttpReplies.createCutOff(response);
     }
     return switch (state) {
       case "pending" -> Evidence.pending("");
@@ -206,41 +188,9 @@ public final class HttpConnector implements Connector {
     };
   }
 
-  /** Only its syntax shows that a body without framing is incomplete. Its rest may be a state. */
-  private static boolean isCutOff(ProviderResponse response) {
-    if (!response.getJson().isMissingNode()
-        || response.getHeader("Content-Length").isPresent()
-        || response.getHeader("Transfer-Encoding").isPresent()) {
-      return false;
-    }
-    String body = response.getBody().strip();
-    if (!body.startsWith("{")) {
-      return false;
-    }
-    try (JsonParser parser = JSON.createParser(body)) {
-      parser.nextToken();
-      parser.skipChildren();
-      return false;
-    } catch (IOException e) {
-      return e instanceof JsonEOFException || !body.endsWith("}");
-    }
-  }
-
-  /** A body that is no JSON is the result as a string. */
-  private static JsonNode readResult(ProviderResponse response) {
-    return response.getJson().isMissingNode() && !response.getBody().isBlank()
-        ? TextNode.valueOf(response.getBody())
-        : response.getJson();
-  }
-
   /** A body that the rule has matched may have the state "applied" without being a document. */
   private static JsonNode getProtocolResult(JsonNode body) {
     return body.has("result") ? body.get("result") : body;
-  }
-
-  private static Evidence createUnconfirmed(ProviderResponse response) {
-    return Evidence.unconfirmed(
-        "The reply does not match the provider's success setting: " + describeResponse(response));
   }
 
   private static Evidence readFailure(Call call, ProviderResponse response, String state) {
@@ -253,15 +203,6 @@ public final class HttpConnector implements Connector {
             || call.contract().notAppliedStatuses().contains(status)
         ? Evidence.notApplied(message)
         : addThrottleScope(call, HttpStatuses.readFailure(status, message));
-  }
-
-  /** A 429 does not say what it limits. */
-  private static Evidence addThrottleScope(Call call, Evidence evidence) {
-    if (evidence.kind() != Evidence.Kind.THROTTLED) {
-      return evidence;
-    }
-    String name = call.settings().getOrDefault(THROTTLE_SCOPE.name(), "");
-    return evidence.withScope(THROTTLE_SCOPES.getOrDefault(name, Evidence.Scope.UNKNOWN));
   }
 
   private static Evidence readState(Call call, ProviderResponse response, boolean lookup) {
@@ -281,8 +222,7 @@ public final class HttpConnector implements Connector {
     } else if ((lookup || call.contract().lookupLag().isEmpty()) && state.equals("pending")) {
       evidence = Evidence.pending("");
     } else if (lookup && state.equals("absent")) {
-      boolean cached = response.getHeader("Age").filter(age -> !age.equals("0")).isPresent();
-      evidence = cached ? Evidence.unknown("a cache answered the lookup") : Evidence.absent();
+      evidence = HttpReplies.readAbsence(response);
     } else {
       return Evidence.unknown("unexpected state in " + describeResponse(response));
     }
@@ -300,14 +240,5 @@ public final class HttpConnector implements Connector {
 
   private static String readCode(JsonNode body) {
     return body.path("code").asText("");
-  }
-
-  private static String describeResponse(ProviderResponse response) {
-    JsonNode body = response.getJson();
-    String detail = body.path("message").asText(body.path("detail").asText(null));
-    if (detail == null) {
-      detail = body.isMissingNode() ? response.getBody() : body.toString();
-    }
-    return "HTTP " + response.getStatus() + (detail.isEmpty() ? "" : ": " + detail);
   }
 }

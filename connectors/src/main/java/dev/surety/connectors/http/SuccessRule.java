@@ -13,7 +13,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** The value of the setting {@code success}: which 2xx response to a send proves the effect. */
-sealed interface SuccessRule {
+public sealed interface SuccessRule {
   /** Whether {@code response}, which has a 2xx status, has the declared form. */
   boolean matches(ProviderResponse response);
 
@@ -36,14 +36,27 @@ sealed interface SuccessRule {
   record Field(JsonPointer pointer, List<JsonNode> values) implements SuccessRule {
     @Override
     public boolean matches(ProviderResponse response) {
-      JsonNode actual = response.getJson().at(pointer);
-      return values.stream()
-          .anyMatch(
-              value ->
-                  (value.isNumber() && actual.isNumber())
-                      ? value.decimalValue().compareTo(actual.decimalValue()) == 0
-                      : value.equals(actual));
+      return containsValue(values, response.getJson().at(pointer));
     }
+  }
+
+  /** The JSON types must match, but 1 equals 1.0. */
+  static boolean containsValue(List<JsonNode> values, JsonNode actual) {
+    return values.stream()
+        .anyMatch(
+            value ->
+                (value.isNumber() && actual.isNumber())
+                    ? value.decimalValue().compareTo(actual.decimalValue()) == 0
+                    : value.equals(actual));
+  }
+
+  /** Throws {@link IllegalArgumentException}. */
+  static JsonPointer parsePointer(String text) {
+    if (!text.isEmpty() && !text.matches("(/([^~/]|~[01])*+)*+")) {
+      throw new IllegalArgumentException(
+          "expected a JSON pointer such as /ok, actual \"" + text + '"');
+    }
+    return JsonPointer.compile(text);
   }
 
   /** Parses {@code protocol} or a JSON object. Throws {@link IllegalArgumentException}. */
@@ -75,11 +88,11 @@ sealed interface SuccessRule {
   }
 
   private static JsonPointer readPointer(JsonNode pointer) {
-    if (!pointer.isTextual() || !pointer.textValue().matches("(/([^~/]|~[01])*+)*+")) {
-      throw new IllegalArgumentException(
-          "pointer: expected a JSON pointer such as /ok, actual " + pointer);
+    try {
+      return parsePointer(pointer.isTextual() ? pointer.textValue() : pointer.toString());
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException("pointer: " + e.getMessage(), e);
     }
-    return JsonPointer.compile(pointer.textValue());
   }
 
   private static List<JsonNode> readList(

@@ -7,6 +7,7 @@ import dev.surety.core.memory.PartitionMemory;
 import dev.surety.core.obligation.BarrierApplier;
 import dev.surety.core.obligation.CleanupApplier;
 import dev.surety.core.obligation.EffectApplier;
+import dev.surety.core.obligation.LaneHoldApplier;
 import dev.surety.core.obligation.ObligationIndexes;
 import dev.surety.core.obligation.SentEventApplier;
 import dev.surety.core.port.TimeRange;
@@ -215,6 +216,7 @@ public final class StateMachine {
       case REVIEW_OBLIGATION -> EffectApplier.applyReview(stream, command.getReviewObligation());
       case INDEX_OBLIGATIONS ->
           ObligationIndexes.applyPage(state, command.getIndexObligations(), observer, nowMs);
+      case REVIEW_LANE_HOLD -> LaneHoldApplier.applyReview(stream, command.getReviewLaneHold());
       case FINISH_CLEANUP -> CleanupApplier.applyFinishCleanup(stream, command.getFinishCleanup());
       case RECORD_PROGRESS -> EffectApplier.applyProgress(stream, command.getRecordProgress());
       case REQUEST_RERUN -> RerunApplier.applyRequest(stream, command.getRequestRerun());

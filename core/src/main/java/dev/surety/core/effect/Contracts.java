@@ -17,7 +17,12 @@ public final class Contracts {
   }
 
   public static boolean offersEvidence(Contract contract) {
-    return contract.hasKeyRetentionMs() || contract.hasLookupLagMs() || contract.getAbort();
+    return allowsResends(contract) || contract.hasLookupLagMs() || contract.getAbort();
+  }
+
+  /** Whether a send in doubt can be repeated. */
+  public static boolean allowsResends(Contract contract) {
+    return contract.hasKeyRetentionMs() || contract.getRepeatable();
   }
 
   /** The other half of key_retention is the margin for late requests and clock error. */

@@ -69,6 +69,7 @@ public final class EffectRules {
     }
     boolean windowOpen = contract.hasKeyRetentionMs() && !obligation.getKeyWindowClosed();
     windowOpen &= !isKeyWindowUncertain(obligation, contract, now);
+    windowOpen |= contract.getRepeatable();
     boolean resendMayHideEffect = contract.getCachesErrors() || obligation.hasRefusal();
     Step resend =
         resendMayHideEffect && contract.hasLookupLagMs() && !lookedUp ? Step.LOOKUP : send;
@@ -165,8 +166,7 @@ public final class EffectRules {
    */
   public static boolean isDoubtFinal(
       OpenObligation obligation, Contract contract, List<Integer> lapsedAttemptNumbers) {
-    boolean mayResend =
-        !obligation.getKeyWindowClosed() && obligation.getWithdrawalCause() != Cause.CAUSE_INVALID;
+    boolean mayResend = !obligation.getKeyWindowClosed() && !isRejected(obligation);
     return contract.hasRequestLifetimeMs()
         && !contract.hasLookupLagMs()
         && !contract.getAbort()
@@ -174,6 +174,16 @@ public final class EffectRules {
         && !obligation.hasPreviousOffset()
         && mayHaveEffect(obligation)
         && Attempts.haveLapsed(obligation, lapsedAttemptNumbers);
+  }
+
+  /**
+   * Whether the lane has to wait until the open attempts of {@code settled} have lapsed. Without a
+   * key, one of them could take effect again after the next obligation's request.
+   */
+  public static boolean holdsLane(OpenObligation settled, Contract contract, Outcome outcome) {
+    return contract.getRepeatable()
+        && outcome.getKind() == OutcomeKind.OUTCOME_KIND_FULFILLED
+        && mayHaveEffect(settled);
   }
 
   /** Whether only an abort can prove the outcome of a doubt that is not withdrawn. */
@@ -234,11 +244,12 @@ public final class EffectRules {
 
   /** Returns the outcome of a withdrawn obligation that is proven to have no effect. */
   public static Outcome getWithdrawalOutcome(OpenObligation obligation) {
-    Cause cause = obligation.getWithdrawalCause();
-    boolean rejected = cause == Cause.CAUSE_INVALID || cause == Cause.CAUSE_DECLINED;
     return Outcome.newBuilder()
-        .setKind(rejected ? OutcomeKind.OUTCOME_KIND_FAILED : OutcomeKind.OUTCOME_KIND_EXPIRED)
-        .setCause(cause)
+        .setKind(
+            isRejected(obligation)
+                ? OutcomeKind.OUTCOME_KIND_FAILED
+                : OutcomeKind.OUTCOME_KIND_EXPIRED)
+        .setCause(obligation.getWithdrawalCause())
         .setMessage(obligation.getWithdrawalMessage())
         .setCode(obligation.getWithdrawalCode())
         .build();
@@ -254,6 +265,12 @@ public final class EffectRules {
 
   public static boolean isWithdrawn(OpenObligation obligation) {
     return obligation.getWithdrawalCause() != Cause.CAUSE_NONE;
+  }
+
+  /** Whether the provider's rejection of a request has withdrawn the obligation. */
+  public static boolean isRejected(OpenObligation obligation) {
+    Cause cause = obligation.getWithdrawalCause();
+    return cause == Cause.CAUSE_INVALID || cause == Cause.CAUSE_DECLINED;
   }
 
   /** Whether the obligation is accepted or has an open attempt. */

@@ -114,6 +114,11 @@ public final class EvidenceRules {
                 evidence.getAttemptNumber(),
                 attempt -> attempt.setCallClosed(true).setOpen(staysOpen).clearStoppedForMs())
             : obligation;
+    if (declinesOnlyItsAttempt(contract, evidence)) {
+      return awaited
+          ? applyRejection(answered, Cause.CAUSE_DECLINED, evidence)
+          : keepOpen(obligation);
+    }
     return switch (evidence.getKind()) {
       case EVIDENCE_KIND_APPLIED ->
           new Transition(answered, createFulfilment(evidence, EffectRules.isWithdrawn(obligation)));
@@ -134,7 +139,7 @@ public final class EvidenceRules {
                   EffectRules.withdraw(
                       obligation, Cause.CAUSE_DECLINED, "The key is barred at the provider")));
       case EVIDENCE_KIND_INVALID ->
-          awaited ? applyInvalid(answered, evidence) : keepOpen(obligation);
+          awaited ? applyRejection(answered, Cause.CAUSE_INVALID, evidence) : keepOpen(obligation);
       case EVIDENCE_KIND_DECLINED_PENDING_ABORT ->
           keepOpen(
               contract.getAbort() && declineCounts
@@ -243,17 +248,25 @@ public final class EvidenceRules {
     return keepOpen(obligation);
   }
 
-  private static Transition applyInvalid(OpenObligation answered, Evidence evidence) {
+  /** A repeatable provider decides each request by itself. */
+  private static boolean declinesOnlyItsAttempt(Contract contract, Evidence evidence) {
+    return (evidence.getKind() == EvidenceKind.EVIDENCE_KIND_DECLINED
+            || evidence.getKind() == EvidenceKind.EVIDENCE_KIND_ABORTED)
+        && (evidence.getAttemptOnly() || contract.getRepeatable());
+  }
+
+  /** Applies a rejection that has closed its own attempt, and says nothing about the others. */
+  private static Transition applyRejection(
+      OpenObligation answered, Cause cause, Evidence evidence) {
     if (!EffectRules.mayHaveEffect(answered)) {
-      return new Transition(answered, createRejection(Cause.CAUSE_INVALID, evidence));
+      return new Transition(answered, createRejection(cause, evidence));
     }
     return keepOpen(
         answered.getAccepted()
             ? answered
             : addWithdrawalCode(
                 answered,
-                EffectRules.withdrawWithoutResend(
-                    answered, Cause.CAUSE_INVALID, evidence.getMessage()),
+                EffectRules.withdrawWithoutResend(answered, cause, evidence.getMessage()),
                 evidence));
   }
 

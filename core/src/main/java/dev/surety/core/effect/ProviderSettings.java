@@ -49,6 +49,10 @@ public final class ProviderSettings {
         secondValues.remove(key);
       }
     }
+    if (Resolvers.hasResolver(first) && Resolvers.hasResolver(second)) {
+      Resolvers.CONNECTION_KEYS.forEach(firstValues::remove);
+      Resolvers.CONNECTION_KEYS.forEach(secondValues::remove);
+    }
     return firstValues.equals(secondValues);
   }
 
@@ -124,6 +128,7 @@ public final class ProviderSettings {
         result.putAccounts(account, listed);
       }
       ReplyDeclarations.correctDeclarations(result, current, account);
+      Resolvers.copyConnection(current, result);
     }
     return result.build();
   }

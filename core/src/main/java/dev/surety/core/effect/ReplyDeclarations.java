@@ -28,6 +28,8 @@ public final class ReplyDeclarations {
       "Declare for how long a lookup or an abort reports an effect, such as"
           + " `lookup_retention: 30d` in the contract";
 
+  public static final String REST_CONNECTOR = "rest";
+
   private static final String HTTP_CONNECTOR = "http";
 
   private ReplyDeclarations() {}
@@ -45,7 +47,8 @@ public final class ReplyDeclarations {
     Contract contract = provider.getContract();
     return !contract.hasLookupRetentionMs()
         && (contract.hasLookupLagMs() || (contract.getAbort() && !contract.hasKeyRetentionMs()))
-        && provider.getConnector().equals(HTTP_CONNECTOR);
+        && (provider.getConnector().equals(HTTP_CONNECTOR)
+            || provider.getConnector().equals(REST_CONNECTOR));
   }
 
   public static boolean lacksDeclarations(ProviderDefinition provider) {

@@ -49,6 +49,9 @@ public final class StepRules {
       if (shouldGiveUp(step, obligation, provider, now, lapsedAttemptNumbers, observed)) {
         return Step.GIVE_UP;
       }
+      if (step == Step.SEND && haveRepeatsEnded(obligation, provider, now, observed)) {
+        return Step.WAIT;
+      }
     }
     boolean isCall = step != Step.WAIT && step != Step.SETTLE_WITHDRAWN;
     return isCall && verifiesSettings(obligation, contract, observed) ? Step.LOOKUP : step;
@@ -71,6 +74,18 @@ public final class StepRules {
 
   public static boolean canLookupProveAbsence(OpenObligation obligation, Contract contract) {
     return Contracts.canProveAbsenceByLookup(contract) && !obligation.getAccepted();
+  }
+
+  /** No key window limits the repeats, and R8 needs their last attempt to lapse. */
+  private static boolean haveRepeatsEnded(
+      OpenObligation obligation,
+      ProviderDefinition provider,
+      TimeRange now,
+      Predicate<Observation> observed) {
+    return provider.getContract().getRepeatable()
+        && now.earliestMs() - obligation.getDoubtStartedAtMs() >= provider.getDoubtTimeoutMs()
+        && observed.test(DOUBT_WATCHED)
+        && !observed.test(PAUSED_SINCE_LAST_REPLY);
   }
 
   /** Chooses between an abort and a lookup by what the provider still remembers. */

@@ -67,6 +67,14 @@ public record LeaderContext(
     return ports.providers().getCredentialFingerprint(state.getCurrentProvider(provider), account);
   }
 
+  /** Returns false if new work for {@code account} has to wait for the provider's resolver. */
+  public boolean hasCredentials(String provider, String account) {
+    return ports
+        .providers()
+        .getCredentialStatus(state.getCurrentProvider(provider), account)
+        .isUsable();
+  }
+
   /** Returns the provider version for a command with a current fingerprint. */
   public long getFingerprintVersion(String provider) {
     return state.getCurrentProvider(provider).getVersion();

@@ -54,9 +54,13 @@ public final class NodeMemory {
   /** The parsed outputs of one message of a worker. */
   public final long maxWorkerMessageBytes;
 
+  /** The tokens from resolvers, which are outside the pools. */
+  public final long tokenCacheBytes;
+
   private final List<Stage> stages = new ArrayList<>();
 
   public NodeMemory(long heapBytes) {
+    tokenCacheBytes = heapBytes / 64;
     long poolBytes = MemoryPool.CONNECTIONS.getBytes(heapBytes);
     anonymousConnectionBytes = poolBytes / 5 * 4;
     headers =

@@ -1,5 +1,6 @@
 package dev.surety.core.metadata;
 
+import dev.surety.core.effect.Resolvers;
 import dev.surety.protocol.AccountDefinition;
 import dev.surety.protocol.Accounts;
 import dev.surety.protocol.ClusterConfiguration;
@@ -19,11 +20,14 @@ import java.util.stream.Stream;
  */
 final class SecretUrlRules {
   private static final String URL_KEY = "url";
+  private static final List<String> RESOLVER_KEYS =
+      List.of(Resolvers.URL, Resolvers.TOKEN, Resolvers.CA_FILE, Resolvers.SETTING);
 
   private SecretUrlRules() {}
 
   /** Throws if {@code next} pairs a secret with a URL that gets none under {@code current}. */
   static void rejectNewUrls(ClusterConfiguration current, ClusterConfiguration next) {
+    next.getProvidersList().forEach(provider -> rejectNewResolver(current, provider));
     // A removed provider's open obligations are still sent, but its URL is trusted for no other.
     Set<String> newUrls = new TreeSet<>();
     for (boolean includesRemoved : List.of(false, true)) {
@@ -43,6 +47,38 @@ final class SecretUrlRules {
           ErrorCode.ERROR_CODE_FORBIDDEN,
           "Only the root token can configure a secret for a url that gets none yet: "
               + newUrls.iterator().next());
+    }
+  }
+
+  /** A resolver has every customer's token, so it stays bound to its provider and its URLs. */
+  private static void rejectNewResolver(ClusterConfiguration current, ProviderDefinition next) {
+    if (!Resolvers.hasResolver(next)) {
+      return;
+    }
+    boolean isUnchanged =
+        current.getProvidersList().stream()
+            .filter(old -> old.getName().equals(next.getName()))
+            .filter(old -> next.getRemoved() || !old.getRemoved())
+            .filter(old -> old.getConnector().equals(next.getConnector()))
+            .filter(
+                old ->
+                    RESOLVER_KEYS.stream()
+                        .allMatch(
+                            key ->
+                                old.getSettingsOrDefault(key, "")
+                                    .equals(next.getSettingsOrDefault(key, ""))))
+            .anyMatch(
+                old ->
+                    streamUrls(next, streamAffectedAccounts(current, next))
+                        .distinct()
+                        .allMatch(
+                            url ->
+                                streamUrls(old, Accounts.streamNames(old)).anyMatch(url::equals)));
+    if (!isUnchanged) {
+      throw new InvalidInputException(
+          ErrorCode.ERROR_CODE_FORBIDDEN,
+          "Only the root token can add or change the credentials of provider \"%s\", or a url that gets their tokens"
+              .formatted(next.getName()));
     }
   }
 
@@ -68,7 +104,7 @@ final class SecretUrlRules {
 
   /** Returns the URLs that get a secret. An account that is not listed has the provider's. */
   private static Stream<String> streamUrls(ProviderDefinition provider, Stream<String> accounts) {
-    boolean hasSecret = hasSecret(provider.getSettingsMap());
+    boolean hasSecret = hasSecret(provider.getSettingsMap()) || Resolvers.hasResolver(provider);
     String url = provider.getSettingsOrDefault(URL_KEY, "");
     return Stream.concat(
             Stream.of(AccountDefinition.getDefaultInstance()),

@@ -19,6 +19,7 @@ import dev.surety.protocol.Evidence;
 import dev.surety.protocol.EvidenceKind;
 import dev.surety.protocol.LaneEnds;
 import dev.surety.protocol.OpenObligation;
+import dev.surety.protocol.Outcome;
 import dev.surety.protocol.ProviderCounts;
 import dev.surety.protocol.ProviderDefinition;
 import dev.surety.protocol.RecordEvidence;
@@ -41,6 +42,7 @@ public final class EffectApplier {
     long offset = lane.getHeadOffset();
     OpenObligation obligation = stream.state.getOpenObligation(stream.keys, offset);
     if (obligation.getWithheld()
+        || LaneHoldApplier.findHold(stream, command.getProvider(), command.getTarget()) != null
         || obligation.getHistory().getAttemptCount() != command.getExpectedAttemptCount()
         || !obligation.getAccount().equals(command.getAccount())
         || ProviderVersions.haveSettingsChanged(
@@ -86,6 +88,7 @@ public final class EffectApplier {
     }
     OpenObligation obligation = stream.state.findOpenObligation(stream.keys, offset);
     if (obligation == null) {
+      LaneHoldApplier.applyLateEvidence(stream, offset, evidence);
       return OutcomeResolutions.applyEvidenceAfterOutcome(stream, offset, evidence);
     }
     if (obligation.getWithheld()) {
@@ -139,6 +142,9 @@ public final class EffectApplier {
       result = result.toBuilder().clearDoubtWatchedMs().build();
     }
     if (transition.outcome() != null) {
+      if (EffectRules.holdsLane(result, contract, transition.outcome())) {
+        LaneHoldApplier.holdLane(stream, offset, result);
+      }
       ObligationWriter.settleObligation(
           stream,
           offset,
@@ -164,12 +170,8 @@ public final class EffectApplier {
     if (obligation.getWithheld()) {
       WithheldApplier.applyReview(stream, offset, obligation);
     } else if (shouldGiveUp(stream, command, obligation, provider)) {
-      String message = "The provider gave no proof of whether the request took effect";
       ObligationWriter.settleObligation(
-          stream,
-          offset,
-          obligation,
-          EffectRules.createFailure(Cause.CAUSE_OUTCOME_UNKNOWN, message));
+          stream, offset, obligation, createUnknownOutcome(stream, obligation));
     } else {
       ObligationWriter.updateObligation(stream, offset, obligation);
     }
@@ -186,6 +188,16 @@ public final class EffectApplier {
         command.getOffset(),
         Attempts.recordProgress(obligation, command, getWatchStartMs(stream, obligation)));
     return CommandResult.APPLIED;
+  }
+
+  private static Outcome createUnknownOutcome(StreamWriter stream, OpenObligation obligation) {
+    String message = "The provider gave no proof of whether the request took effect";
+    if (EffectRules.isRejected(obligation) && stream.state.isApplying(Rule.DETAILED_OUTCOMES)) {
+      message += ". It rejected a repeat: " + obligation.getWithdrawalMessage();
+    }
+    return EffectRules.createFailure(Cause.CAUSE_OUTCOME_UNKNOWN, message).toBuilder()
+        .setCode(obligation.getWithdrawalCode())
+        .build();
   }
 
   private static long getWatchStartMs(StreamWriter stream, OpenObligation obligation) {

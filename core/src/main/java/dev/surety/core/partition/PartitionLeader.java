@@ -144,6 +144,13 @@ final class PartitionLeader implements StateObserver {
   }
 
   @Override
+  public void onLaneHeld(String stream, String provider, String target) {
+    if (keepsMark()) {
+      reconciler.getLaneHolds().markHold(stream, provider, target);
+    }
+  }
+
+  @Override
   public void onCleanupScheduled(String stream, long offset, long dueAtMs) {
     if (keepsMark()) {
       cleanups.markCleanup(stream, offset, dueAtMs);

@@ -25,6 +25,19 @@ public interface ProviderGateway {
     return provider;
   }
 
+  /** Returns whether a call for {@code account} has its token, if that comes from a resolver. */
+  default CredentialStatus getCredentialStatus(ProviderDefinition provider, String account) {
+    return CredentialStatus.USABLE;
+  }
+
+  /**
+   * Asks the provider's resolver for the token of {@code account}, after the backoff of a failed
+   * request. Calls {@code onDone} once, later and on the partition's thread, also after a failure.
+   */
+  default void resolveCredentials(ProviderDefinition provider, String account, Runnable onDone) {
+    throw new UnsupportedOperationException("provider " + provider.getName() + " has no resolver");
+  }
+
   /** Identifies the current values of the secrets that select {@code account}. 0 if none does. */
   default long getCredentialFingerprint(ProviderDefinition provider, String account) {
     return 0;

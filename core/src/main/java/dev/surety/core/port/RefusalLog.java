@@ -10,13 +10,23 @@ import org.jspecify.annotations.Nullable;
  */
 public interface RefusalLog {
   /** The calls that one condition refuses together. A null account or target stands for all. */
-  record Scope(String provider, CallKind kind, @Nullable String account, @Nullable String target) {
+  record Scope(
+      String provider,
+      CallKind kind,
+      String operation,
+      @Nullable String account,
+      @Nullable String target) {
     public static Scope of(
-        String provider, CallKind kind, String account, String target, RefusalScope extent) {
+        String provider,
+        CallKind kind,
+        String operation,
+        String account,
+        String target,
+        RefusalScope extent) {
       return switch (extent) {
-        case REFUSAL_SCOPE_PROVIDER -> new Scope(provider, kind, null, null);
-        case REFUSAL_SCOPE_ACCOUNT -> new Scope(provider, kind, account, null);
-        default -> new Scope(provider, kind, account, target);
+        case REFUSAL_SCOPE_PROVIDER -> new Scope(provider, kind, operation, null, null);
+        case REFUSAL_SCOPE_ACCOUNT -> new Scope(provider, kind, operation, account, null);
+        default -> new Scope(provider, kind, operation, account, target);
       };
     }
   }

@@ -2,6 +2,7 @@ package dev.surety.core.query;
 
 import com.google.protobuf.ByteString;
 import dev.surety.core.effect.EffectRules;
+import dev.surety.core.obligation.LaneHoldApplier;
 import dev.surety.core.obligation.OutcomeResolutions;
 import dev.surety.core.obligation.WithheldIndex;
 import dev.surety.core.reconcile.Reconciler;
@@ -14,6 +15,7 @@ import dev.surety.core.store.Key;
 import dev.surety.protocol.Cause;
 import dev.surety.protocol.ErrorCode;
 import dev.surety.protocol.LaneEnds;
+import dev.surety.protocol.LaneHold;
 import dev.surety.protocol.Limits;
 import dev.surety.protocol.ListObligationsRequest;
 import dev.surety.protocol.ObligationFilter;
@@ -33,6 +35,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Describes obligations, with the reason why each open one is waiting. */
@@ -233,6 +236,12 @@ final class ObligationQueries {
             id -> state.findLane(keys, id.provider(), id.target()));
     if (lane != null && lane.getHeadOffset() != offset) {
       view.setBlockedByOffset(lane.getHeadOffset());
+    }
+    if (reason == WaitReason.WAIT_REASON_CREDENTIALS) {
+      view.setCredentialsError(reconciler.getCredentialsError(keys.getStream(), open));
+    } else if (reason == WaitReason.WAIT_REASON_EARLIER_REQUEST) {
+      LaneHold hold = LaneHoldApplier.findHold(state, keys, open.getProvider(), open.getTarget());
+      view.setBlockedByOffset(Objects.requireNonNull(hold).getOffset());
     }
     // An attempt whose own call is in flight is no doubt yet; an earlier unanswered one is.
     boolean inFlight = reason == WaitReason.WAIT_REASON_CALL_IN_FLIGHT;

@@ -17,6 +17,7 @@ import dev.surety.core.state.StreamKeys;
 import dev.surety.protocol.Attempt;
 import dev.surety.protocol.CallKind;
 import dev.surety.protocol.Command;
+import dev.surety.protocol.Evidence;
 import dev.surety.protocol.ObligationId;
 import dev.surety.protocol.OpenObligation;
 import dev.surety.protocol.ProviderDefinition;
@@ -72,7 +73,9 @@ final class CallRunner {
    */
   void startAttempt(Lane lane, StartAttempt.Builder command, Permit permit) {
     long fingerprint = context.getCurrentFingerprint(lane.id.provider(), command.getAccount());
-    if (fingerprint == ProviderGateway.UNREADABLE_CREDENTIALS && !command.hasOffset()) {
+    if (!command.hasOffset()
+        && (fingerprint == ProviderGateway.UNREADABLE_CREDENTIALS
+            || !context.hasCredentials(lane.id.provider(), command.getAccount()))) {
       permit.cancel(); // The lane is reconciled once its head is committed.
       lane.emptying = false;
       lanes.markLane(lane);
@@ -235,6 +238,7 @@ final class CallRunner {
     call.lane().group.inFlightCount++;
     String key = record.getObligationRecorded().getIdempotencyKey();
     boolean reusesKey = record.getObligationRecorded().getKeyReuseCount() > 0;
+    String operation = record.getObligationRecorded().getRequest().getOperation();
     long commitNs = context.getMonotonicNs() - leaseStartNs;
     context.usage().recordCall(call.lane().id.stream());
     context
@@ -242,16 +246,21 @@ final class CallRunner {
         .providers()
         .startCall(
             request,
-            reply ->
-                replies.handleReply(
-                    call,
-                    key,
-                    leaseStartNs,
-                    commitNs,
-                    reusesKey
-                        ? RestorePolicy.discountDeclineOfCopy(
-                            call.obligation(), call.provider().getContract(), call.kind(), reply)
-                        : reply));
+            received -> {
+              Evidence reply =
+                  operation.isEmpty()
+                      ? received
+                      : received.toBuilder().setOperation(operation).build();
+              replies.handleReply(
+                  call,
+                  key,
+                  leaseStartNs,
+                  commitNs,
+                  reusesKey
+                      ? RestorePolicy.discountDeclineOfCopy(
+                          call.obligation(), call.provider().getContract(), call.kind(), reply)
+                      : reply);
+            });
   }
 
   /** Lets the lane's next attempt share an entry with the outcome that was just submitted. */

@@ -49,11 +49,18 @@ final class DoubtWatch {
   }
 
   /** A term loses at most its last third, and a stable leader writes nothing for a short doubt. */
+  static long getNextCommitNs(long termStartNs, long nowNs) {
+    long termAgeMs = NANOSECONDS.toMillis(nowNs - termStartNs);
+    return nowNs
+        + MILLISECONDS.toNanos(
+            Math.clamp(termAgeMs / 2, MIN_COMMIT_INTERVAL_MS, MAX_COMMIT_INTERVAL_MS));
+  }
+
   private void scheduleCommit(Lane lane, HeadProgress progress) {
-    long termAgeMs = NANOSECONDS.toMillis(context.getMonotonicNs() - termStartNs);
+    long nowNs = context.getMonotonicNs();
     progress.timeCommitScheduled = true;
     context.scheduleAfter(
-        Math.clamp(termAgeMs / 2, MIN_COMMIT_INTERVAL_MS, MAX_COMMIT_INTERVAL_MS),
+        NANOSECONDS.toMillis(getNextCommitNs(termStartNs, nowNs) - nowNs),
         () -> commitElapsedTime(lane, progress));
   }
 

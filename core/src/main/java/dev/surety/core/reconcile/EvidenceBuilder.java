@@ -45,10 +45,15 @@ final class EvidenceBuilder {
             .clearLapsedAttemptNumbers()
             .setMessage(
                 InputValidator.truncateMessage(reply.getMessage(), Limits.MAX_MESSAGE_LENGTH));
+    int maxResultBytes = Limits.MAX_RESULT_BYTES;
     if (!context.state().hasCommitted(Rule.DETAILED_OUTCOMES)) {
-      evidence.clearCode();
+      maxResultBytes = Limits.MAX_SHORT_RESULT_BYTES;
+      if (reply.getAttemptOnly()) {
+        evidence.setKind(EvidenceKind.EVIDENCE_KIND_INVALID);
+      }
+      evidence.clearCode().clearAttemptOnly();
     }
-    if (reply.getResultJson().size() > Limits.MAX_RESULT_BYTES) {
+    if (reply.getResultJson().size() > maxResultBytes) {
       evidence
           .setResultJson(AbridgedResults.abridgeResult(reply.getResultJson()))
           .setResultAbridged(true);
@@ -157,6 +162,7 @@ final class EvidenceBuilder {
         RefusalLog.Scope.of(
             lane.id.provider(),
             call.kind(),
+            evidence.getOperation(),
             call.obligation().getAccount(),
             lane.id.target(),
             evidence.getScope());

@@ -94,6 +94,7 @@ final class Lane {
   /** Set while the lane waits for the memory of a call. */
   CallAdmission.@Nullable Wait memoryWait;
 
+  CredentialGate.@Nullable Wait credentialWait;
   @Nullable PermitWait permitWait;
   WakeQueue.@Nullable Wake wake;
   @Nullable HeadProgress progress;
@@ -174,6 +175,11 @@ final class Lane {
       permitWait.ticket.cancel();
     }
     setPermitWait(null);
+  }
+
+  void setCredentialWait(CredentialGate.@Nullable Wait wait) {
+    group.credentialWaitCount += Boolean.compare(wait != null, credentialWait != null);
+    credentialWait = wait;
   }
 
   void setPermitWait(@Nullable PermitWait wait) {

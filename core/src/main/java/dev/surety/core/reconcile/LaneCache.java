@@ -133,6 +133,7 @@ final class LaneCache {
   void removeLane(Lane lane) {
     lane.cancelPermitWait();
     lane.clearConditions();
+    lane.setCredentialWait(null);
     breakers.removeLane(lane);
     admission.removeLane(lane);
     cancelWake(lane);
@@ -215,7 +216,12 @@ final class LaneCache {
       return;
     }
     updateOldestHeads();
+    if (group.credentialWaitCount == 0) {
+      group.credentialsError = "";
+    }
     statistics
+        .setAwaitingCredentialsCount(group.credentialWaitCount)
+        .setCredentialsError(group.credentialsError)
         .setInDoubtCount(group.inDoubtCount)
         .setRefusedCount(group.refusedCount)
         .setUnansweredCount(group.unansweredCount)

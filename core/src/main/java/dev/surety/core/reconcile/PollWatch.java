@@ -41,6 +41,7 @@ final class PollWatch {
           RefusalLog.Scope.of(
               obligation.getProvider(),
               kind,
+              reply.getOperation(),
               obligation.getAccount(),
               obligation.getTarget(),
               RefusalScope.REFUSAL_SCOPE_ACCOUNT);

@@ -17,6 +17,10 @@ final class ProviderLanes {
   int unansweredCount;
   int inFlightCount;
   int permitWaitCount;
+  int credentialWaitCount;
+
+  /** The latest error of the resolver, since the last statistics without a waiting lane. */
+  String credentialsError = "";
 
   ProviderLanes(String provider) {
     this.provider = provider;

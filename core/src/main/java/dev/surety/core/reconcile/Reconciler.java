@@ -4,6 +4,7 @@ import dev.surety.core.effect.EffectRules;
 import dev.surety.core.effect.ReplyDeclarations;
 import dev.surety.core.effect.Step;
 import dev.surety.core.leader.LeaderContext;
+import dev.surety.core.obligation.LaneHoldApplier;
 import dev.surety.core.port.Permit;
 import dev.surety.core.port.PermitRequest;
 import dev.surety.core.port.ProviderGateway;
@@ -48,6 +49,8 @@ public final class Reconciler {
   private final StepPlanner planner;
   private final SendReserver reserver;
   private final EventSender events;
+  private final CredentialGate credentials;
+  private final LaneHoldRunner holds;
   private final WorkFinder finder;
 
   public Reconciler(LeaderContext context, EvidenceOutbox outbox) {
@@ -62,6 +65,12 @@ public final class Reconciler {
     planner = new StepPlanner(context, lapseClock);
     reserver = new SendReserver(context, lanes, this::spendPermit);
     events = new EventSender(context, lanes);
+    credentials = new CredentialGate(context, lanes, this::spendPermit);
+    holds = new LaneHoldRunner(context, lapseClock);
+  }
+
+  public LaneHoldRunner getLaneHolds() {
+    return holds;
   }
 
   public WorkFinder getFinder() {
@@ -123,6 +132,12 @@ public final class Reconciler {
     if (!context.barrier().allowsCalls() || (lane != null && lane.awaitsArchive)) {
       return WaitReason.WAIT_REASON_ARCHIVE;
     }
+    if (lane != null && lane.credentialWait != null) {
+      return WaitReason.WAIT_REASON_CREDENTIALS;
+    }
+    if (isHeld(new StreamKeys(stream), obligation)) {
+      return WaitReason.WAIT_REASON_EARLIER_REQUEST;
+    }
     if (lane != null && lane.pendingCount > 0) {
       return WaitReason.WAIT_REASON_CALL_IN_FLIGHT;
     }
@@ -176,6 +191,12 @@ public final class Reconciler {
     return lane != null && lane.wake != null
         ? WaitReason.WAIT_REASON_RETRY_BACKOFF
         : WaitReason.WAIT_REASON_READY;
+  }
+
+  /** Returns why the resolver has given no token for {@code obligation}, or an empty string. */
+  public String getCredentialsError(String stream, OpenObligation obligation) {
+    return credentials.getError(
+        lanes.findLane(stream, obligation.getProvider(), obligation.getTarget()));
   }
 
   /** A pause keeps the calls from failing, so it must not hide that a repin is due. */
@@ -270,6 +291,16 @@ public final class Reconciler {
       lanes.scheduleWake(lane, decision.nextReconcileNs());
       return;
     }
+    ProviderDefinition provider =
+        decision.verifiesSettings()
+            ? state.getCurrentProvider(obligation.getProvider())
+            : state.getProvider(obligation);
+    if ((decision.step() == Step.SEND && isHeld(keys, obligation))
+        || credentials.awaitFailingResolver(lane, provider, obligation.getAccount())) {
+      lanes.breakers.removeLane(lane);
+      lane.cancelPermitWait();
+      return;
+    }
     SendReserver.Status reservation = reserver.checkHead(lane, obligation, decision.step());
     if (reservation == SendReserver.Status.WAITING) {
       lanes.breakers.removeLane(lane);
@@ -288,6 +319,9 @@ public final class Reconciler {
     } else {
       permit = acquirePermit(lane, request);
     }
+    if (permit != null && credentials.awaitToken(lane, provider, request.account(), permit)) {
+      return;
+    }
     if (permit != null && reservation == SendReserver.Status.UNRESERVED) {
       reserver.reserveHead(lane, offset, obligation, permit);
       return;
@@ -297,6 +331,10 @@ public final class Reconciler {
     if (permit != null) {
       startCall(lane, offset, obligation, decision, permit);
     }
+  }
+
+  private boolean isHeld(StreamKeys keys, OpenObligation head) {
+    return LaneHoldApplier.findHold(state, keys, head.getProvider(), head.getTarget()) != null;
   }
 
   private void submitReview(Lane lane, ReviewObligation review) {

@@ -78,8 +78,8 @@ final class ReplyHandler {
       return;
     }
     evidence = evidenceBuilder.interpretReply(call, evidence, startNs, !closed);
-    if (evidence.getReplayed()) {
-      evidence = evidence.toBuilder().clearReplayed().build(); // Earlier releases lack the field.
+    if (evidence.getReplayed() || !evidence.getOperation().isEmpty()) {
+      evidence = evidence.toBuilder().clearReplayed().clearOperation().build();
     }
 
     RecordEvidence command =

@@ -80,7 +80,8 @@ final class SendReserver {
       for (ObligationRequest request : output.getObligationsList()) {
         if (state.findProvider(request.getProvider()) != null
             && !SentEvents.isProvider(request.getProvider())
-            && !lanes.hasPermitWait(request.getProvider())) {
+            && !lanes.hasPermitWait(request.getProvider())
+            && context.hasCredentials(request.getProvider(), request.getAccount())) {
           counts.merge(
               new Destination(request.getProvider(), request.getTarget(), request.getAccount()),
               1,

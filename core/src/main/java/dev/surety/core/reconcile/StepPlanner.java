@@ -77,7 +77,8 @@ final class StepPlanner {
     if (progress != null && inDoubt) {
       lapses = lapseClock.readLapses(progress, obligation, provider);
       watchEndNs = doubtWatch.watchDoubt(lane, progress, obligation, provider);
-      progress.pausedSinceLastReply |= isPaused(obligation);
+      progress.pausedSinceLastReply |=
+          isPaused(obligation) || isResolverFailing(provider, obligation);
       if (progress.awaitsDenial && lapses.lastLapseNs() != Long.MAX_VALUE) {
         progress.denialHoldEndNs = lapses.lastLapseNs() + ResolutionGate.HOLD_NS;
       }
@@ -205,6 +206,15 @@ final class StepPlanner {
     ProviderDefinition current = state.getCurrentProvider(obligation.getProvider());
     return progress.triedSettingsVersion != current.getVersion()
         && ProviderSettings.canVerifyByLookup(pinned, current, obligation.getAccount());
+  }
+
+  private boolean isResolverFailing(ProviderDefinition provider, OpenObligation obligation) {
+    return !context
+        .ports()
+        .providers()
+        .getCredentialStatus(provider, obligation.getAccount())
+        .error()
+        .isEmpty();
   }
 
   private boolean isPaused(OpenObligation obligation) {

@@ -31,7 +31,7 @@ public final class AbridgedResults {
       json.writeStartObject();
       boolean isObject = result.nextToken() == JsonToken.START_OBJECT;
       while (isObject
-          && output.size() < Limits.MAX_RESULT_BYTES / 2
+          && output.size() < Limits.MAX_SHORT_RESULT_BYTES / 2
           && result.nextToken() == JsonToken.FIELD_NAME) {
         String name = result.currentName();
         JsonToken value = result.nextToken();

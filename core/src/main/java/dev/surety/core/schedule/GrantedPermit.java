@@ -233,7 +233,7 @@ final class GrantedPermit implements Permit {
       }
     } else {
       scope.health.setFault(ScopeFault.SCOPE_FAULT_MISCONFIGURED, nowNs);
-      if (evidence.getKind() == EvidenceKind.EVIDENCE_KIND_UNKNOWN && !scope.root.hasKeys()) {
+      if (evidence.getKind() == EvidenceKind.EVIDENCE_KIND_UNKNOWN && !scope.root.allowsResends()) {
         scope.health.delayLossyProbe(nowNs);
       }
     }

@@ -52,7 +52,8 @@ public final class RefusalTracker implements RefusalLog {
     for (RefusalScope extent : EXTENTS) {
       History history =
           histories.get(
-              RefusalLog.Scope.of(provider, reply.getCallKind(), account, target, extent));
+              RefusalLog.Scope.of(
+                  provider, reply.getCallKind(), reply.getOperation(), account, target, extent));
       if (history != null && startNs >= history.successStartNs) {
         history.successStartNs = startNs;
         history.successReplyNs = nowNsSupplier.getAsLong();

@@ -1,5 +1,6 @@
 package dev.surety.core.schedule;
 
+import dev.surety.core.effect.Contracts;
 import dev.surety.protocol.PermitScope;
 import dev.surety.protocol.ProviderDefinition;
 import dev.surety.protocol.ProviderTotals;
@@ -155,9 +156,9 @@ final class Scope extends TimerQueue.Element {
         });
   }
 
-  /** For a provider: whether a send in doubt can be repeated under its key. */
-  boolean hasKeys() {
-    return definition != null && definition.getContract().hasKeyRetentionMs();
+  /** For a provider: whether a send in doubt can be repeated. */
+  boolean allowsResends() {
+    return definition != null && Contracts.allowsResends(definition.getContract());
   }
 
   ScopeLimit getLimit() {

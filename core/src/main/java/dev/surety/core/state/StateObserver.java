@@ -22,5 +22,7 @@ public interface StateObserver {
 
   default void onCleanupScheduled(String stream, long offset, long dueAtMs) {}
 
+  default void onLaneHeld(String stream, String provider, String target) {}
+
   default void onTimerSet(long dueAtMs) {}
 }

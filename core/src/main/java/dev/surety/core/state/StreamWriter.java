@@ -105,6 +105,15 @@ public final class StreamWriter {
     changed = true;
   }
 
+  public void addLaneHoldCount(int delta) {
+    getHead().setLaneHoldCount(getHead().getLaneHoldCount() + delta);
+    changed = true;
+  }
+
+  public boolean hasLaneHolds() {
+    return getHead().getLaneHoldCount() > 0;
+  }
+
   /**
    * Adds a lane to the head's filter, before its obligation is counted. Returns whether the lane
    * may exist already, which then takes a read to find out.

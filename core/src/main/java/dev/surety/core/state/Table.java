@@ -91,6 +91,8 @@ public enum Table {
   DUE_TRIMS('j', Scope.STREAM_INDEX),
   /** The LaneHead of each lane. */
   LANE_HEADS('l', Scope.STREAM_INDEX),
+  /** Stream, provider and target to LaneHold. */
+  LANE_HOLDS('m', Scope.STREAM_NAME),
   /** Stream and offset to OpenObligation. */
   OPEN_OBLIGATIONS('o', Scope.STREAM_OFFSET),
   /** Processor id to RolloutCounts. */

@@ -109,7 +109,7 @@ public final class ChaosCommand implements Callable<Integer> {
 
   @Option(
       names = "--providers",
-      paramLabel = "mock|vendor",
+      paramLabel = "mock|vendor|rest",
       description = "The wire formats to test. Default: mock.")
   ProviderSet providerSet = ProviderSet.MOCK;
 

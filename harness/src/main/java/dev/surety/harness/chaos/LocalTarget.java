@@ -65,7 +65,7 @@ final class LocalTarget implements ChaosTarget {
         .getProcess()
         .getSpec()
         .setOption("--seed", options.seed())
-        .addArguments(options.providers() == ProviderSet.VENDOR ? List.of("--vendor") : List.of());
+        .addArguments(options.providers().listMockOptions());
     cluster
         .getNodes()
         .forEach(node -> node.getSpec().setDescriptorLimit(ClientFaults.DESCRIPTOR_LIMIT));
@@ -137,7 +137,7 @@ final class LocalTarget implements ChaosTarget {
     injectors.put(Fault.Track.CLIENTS, new ClientFaults(cluster, clients, timeline));
     injectors.put(
         Fault.Track.PROVIDERS,
-        new ProviderFaults(mocks, options.providers().listNames(), timeline));
+        new ProviderFaults(mocks, options.providers().listMockNames(), timeline));
     if (archiveShim != null) {
       injectors.put(Fault.Track.ARCHIVE, new ArchiveFaults(archiveShim, timeline));
     }

@@ -3,15 +3,19 @@ package dev.surety.harness.chaos;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.surety.harness.load.EventData;
+import dev.surety.harness.provider.RestMocks;
 import dev.surety.harness.provider.StandardMocks;
 import dev.surety.harness.vendor.VendorMocks;
 import java.util.List;
+import java.util.Locale;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /** The providers that a run's relay events name and that its faults hit. */
 enum ProviderSet {
   MOCK,
-  VENDOR;
+  VENDOR,
+  REST;
 
   private static final List<String> MOCK_NAMES =
       List.of(
@@ -22,7 +26,23 @@ enum ProviderSet {
           StandardMocks.CHAT_NO_DEADLINE);
 
   List<String> listNames() {
-    return this == MOCK ? MOCK_NAMES : VendorMocks.NAMES;
+    return switch (this) {
+      case MOCK -> MOCK_NAMES;
+      case VENDOR -> VendorMocks.NAMES;
+      case REST -> RestMocks.NAMES;
+    };
+  }
+
+  /** Returns the mocks that faults hit. */
+  List<String> listMockNames() {
+    return this == REST
+        ? Stream.concat(listNames().stream(), Stream.of(RestMocks.RESOLVER)).toList()
+        : listNames();
+  }
+
+  /** Returns the options of {@code surety mock-providers} that add these providers. */
+  List<String> listMockOptions() {
+    return this == MOCK ? List.of() : List.of("--" + name().toLowerCase(Locale.ROOT));
   }
 
   /** Returns an entry of a relay event's effects, without a TTL. */
@@ -30,10 +50,16 @@ enum ProviderSet {
     if (this == VENDOR) {
       return VendorMocks.createEffect(random, provider, stream, targetIndex);
     }
-    return JsonNodeFactory.instance
-        .objectNode()
-        .put("provider", provider)
-        .put("target", "target-" + targetIndex)
-        .put("payload", EventData.createText(random, 16));
+    ObjectNode effect =
+        JsonNodeFactory.instance
+            .objectNode()
+            .put("provider", provider)
+            .put("target", "target-" + targetIndex)
+            .put("payload", EventData.createText(random, 16));
+    return this == REST
+        ? effect
+            .put("account", stream)
+            .put("operation", RestMocks.OPERATIONS.get(random.nextInt(RestMocks.OPERATIONS.size())))
+        : effect;
   }
 }

@@ -6,6 +6,7 @@ import dev.surety.harness.digest.Digests;
 import dev.surety.harness.provider.Effect;
 import dev.surety.harness.provider.ProviderLogEntry;
 import dev.surety.harness.provider.ProviderLogEntry.Call;
+import dev.surety.harness.provider.RestMocks;
 import java.nio.file.Path;
 import java.util.List;
 
@@ -26,6 +27,7 @@ final class EffectCheck implements AutoCloseable {
   private static final long DECLINED = 1 << 9;
   private static final long INVALID = 1 << 10;
   private static final long UNREAD = 1 << 11;
+  private static final long SUCCESSOR_ISSUED = 1 << 12;
 
   private static final int OFFSET_BITS = 36;
   private static final List<Outcome> OUTCOMES = List.of(Outcome.values());
@@ -84,10 +86,18 @@ final class EffectCheck implements AutoCloseable {
       String earlier = describeRow(table.findRow(predecessor));
       report(Kind.EFFECT_ORDER, row, "issued before the effect of " + earlier + ": " + entry);
     }
+    if (issued && predecessor != 0) {
+      setFlag(table.findRow(predecessor), SUCCESSOR_ISSUED);
+    }
     switch (entry.result()) {
       case APPLIED -> {
         findings.addCount("effect_count", 1);
-        if (hasFlag(row, APPLIED)) {
+        if (hasFlag(row, APPLIED) && RestMocks.isRepeatable(entry.provider())) {
+          findings.addCount("allowed_repeat_count", 1);
+          if (hasFlag(row, SUCCESSOR_ISSUED)) {
+            report(Kind.EFFECT_ORDER, row, "repeated after its successor was issued: " + entry);
+          }
+        } else if (hasFlag(row, APPLIED)) {
           report(Kind.DUPLICATE_EFFECT, row, "applied again: " + entry);
         }
         setFlag(row, APPLIED);

@@ -2,6 +2,7 @@ package dev.surety.harness.check;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.surety.harness.check.Violation.Kind;
+import dev.surety.harness.provider.RestMocks;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
@@ -106,6 +107,12 @@ final class OutcomeCheck {
       case "expired:deadline" -> Outcome.EXPIRED;
       case "failed:declined" -> Outcome.DECLINED;
       case "failed:invalid" -> Outcome.INVALID;
+      // A declined repeat cannot speak for a request without an answer. The mocks decline by key,
+      // so the checks of a decline hold.
+      case "failed:outcome_unknown" ->
+          RestMocks.isRepeatable(data.path("provider").asText()) && data.has("code")
+              ? Outcome.DECLINED
+              : Outcome.UNKNOWN;
       default -> Outcome.UNKNOWN;
     };
   }

@@ -11,6 +11,7 @@ import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.json.JsonObject;
 import java.net.URI;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
@@ -21,7 +22,16 @@ import java.util.regex.Pattern;
 final class ContractMock implements ProviderMock {
   private static final Pattern KEY_PATH = Pattern.compile("/effects/([^/]+)(/abort)?");
 
+  /** The status and the JSON body of a reply. */
+  record Reply(int status, String json) {}
+
+  /** How a reply reports a key's state. */
+  interface ReplyFormat {
+    Reply formatReply(Call call, String key, Report report);
+  }
+
   private final MockContext context;
+  private final ReplyFormat format;
   private final MockContract contract;
   private final EffectLedger ledger;
 
@@ -31,6 +41,11 @@ final class ContractMock implements ProviderMock {
   private final Set<String> webhookIds = ConcurrentHashMap.newKeySet();
 
   ContractMock(MockContext context, MockContract contract) {
+    this(context, contract, ContractMock::formatReply);
+  }
+
+  ContractMock(MockContext context, MockContract contract, ReplyFormat format) {
+    this.format = format;
     this.context = context;
     this.contract = contract;
     this.ledger =
@@ -64,20 +79,28 @@ final class ContractMock implements ProviderMock {
     if (matcher.matches()) {
       String key = URI.create("/" + matcher.group(1)).getPath().substring(1);
       boolean abort = matcher.group(2) != null;
-      Long lagMs = contract.lookupLagMs();
       if (post && abort && contract.abort()) {
-        handleQuery(request, Call.ABORT, key, () -> ledger.abort(key));
+        handleAbort(request, key);
         return;
       }
-      if (!post && !abort && lagMs != null) {
-        handleQuery(request, Call.LOOKUP, key, () -> ledger.lookUp(key, drawLagMs(lagMs)));
+      if (!post && !abort && contract.lookupLagMs() != null) {
+        handleLookup(request, key);
         return;
       }
     }
     request.response().setStatusCode(404).end();
   }
 
-  private void handleSend(HttpServerRequest request, Effect effect) {
+  void handleAbort(HttpServerRequest request, String key) {
+    handleQuery(request, Call.ABORT, key, () -> ledger.abort(key));
+  }
+
+  void handleLookup(HttpServerRequest request, String key) {
+    long lagMs = Objects.requireNonNull(contract.lookupLagMs());
+    handleQuery(request, Call.LOOKUP, key, () -> ledger.lookUp(key, drawLagMs(lagMs)));
+  }
+
+  void handleSend(HttpServerRequest request, Effect effect) {
     context.log(Call.SEND, Result.RECEIVED, effect);
     ProxyReply proxyReply = context.pollProxyReply();
     if (proxyReply != null) {
@@ -114,10 +137,12 @@ final class ContractMock implements ProviderMock {
           if (locked) {
             lockedKeys.remove(effect.key());
           }
-          String json = describe(effect.key(), new Report(state, System.currentTimeMillis()));
+          Reply reply =
+              format.formatReply(
+                  Call.SEND, effect.key(), new Report(state, System.currentTimeMillis()));
           context.schedule(
               latencyMs - latencyMs / 2,
-              () -> context.reply(request, ending, getSendStatus(state), json));
+              () -> context.reply(request, ending, reply.status(), reply.json()));
         });
   }
 
@@ -161,9 +186,10 @@ final class ContractMock implements ProviderMock {
     long latencyMs = context.drawLatencyMs();
     // The state is read at once and delivered after the latency, which makes it as stale as it
     // can be.
-    String json = ending == Ending.DROPPED ? "" : describe(key, query.get());
+    Reply reply =
+        ending == Ending.DROPPED ? new Reply(200, "") : format.formatReply(call, key, query.get());
     long delayMs = ending == Ending.APPLIED_LATE ? context.drawLateDelayMs(5_000) : latencyMs;
-    context.schedule(delayMs, () -> context.reply(request, ending, 200, json));
+    context.schedule(delayMs, () -> context.reply(request, ending, reply.status(), reply.json()));
   }
 
   /** Mostly the full lag. A fresher replica sometimes answers, so lookups are not monotonic. */
@@ -200,7 +226,7 @@ final class ContractMock implements ProviderMock {
     };
   }
 
-  private static String describe(String key, Report report) {
+  private static Reply formatReply(Call call, String key, Report report) {
     JsonObject json =
         JsonObject.of(
             "state", report.state().name().toLowerCase(Locale.ROOT), "now_ms", report.nowMs());
@@ -209,6 +235,6 @@ final class ContractMock implements ProviderMock {
     } else if (report.state() == State.DECLINED) {
       json.put("message", "declined by the mock provider");
     }
-    return json.encode();
+    return new Reply(call == Call.SEND ? getSendStatus(report.state()) : 200, json.encode());
   }
 }

@@ -30,8 +30,17 @@ public record MockContract(
 
   /** Returns the settings of a provider with this contract. */
   String toYaml(String baseUrl, Behavior behavior, String success) {
-    StringBuilder yaml = new StringBuilder("connector: http\nurl: " + baseUrl + "/effects\n");
-    yaml.append("success: " + success + "\n");
+    return "connector: http\nurl: "
+        + baseUrl
+        + "/effects\nsuccess: "
+        + success
+        + "\n"
+        + toYaml(behavior);
+  }
+
+  /** Returns the settings that every connector has. The section {@code contract} comes last. */
+  String toYaml(Behavior behavior) {
+    var yaml = new StringBuilder();
     if (behavior.requestsPerSecond() > 0) {
       yaml.append("rate_limit: " + Math.round(behavior.requestsPerSecond()) + "/s\n");
     }

@@ -221,13 +221,12 @@ public final class MockProviderServer implements AutoCloseable {
         tlsDirectory == null ? "" : "ca_file: " + tlsDirectory.toAbsolutePath().resolve("ca.pem");
     StringBuilder yaml = new StringBuilder("providers:\n");
     mocks.forEach(
-        (name, mock) ->
-            yaml.append(
-                "  "
-                    + name
-                    + ":\n"
-                    + mock.getYaml(url + "/" + name).indent(4)
-                    + caSetting.indent(4)));
+        (name, mock) -> {
+          String settings = mock.getYaml(url + "/" + name);
+          if (!settings.isEmpty()) {
+            yaml.append("  " + name + ":\n" + settings.indent(4) + caSetting.indent(4));
+          }
+        });
     return yaml.toString();
   }
 }

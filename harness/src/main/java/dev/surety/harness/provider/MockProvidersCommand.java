@@ -36,6 +36,9 @@ public final class MockProvidersCommand implements Callable<Integer> {
   @Option(names = "--vendor", description = "Also serve the mocks of vendors' APIs.")
   boolean vendor;
 
+  @Option(names = "--rest", description = "Also serve REST APIs, and a resolver of their tokens.")
+  boolean rest;
+
   @Option(
       names = "--tls",
       paramLabel = "DIR",
@@ -94,6 +97,9 @@ public final class MockProvidersCommand implements Callable<Integer> {
     List<ProviderMock> mocks = new ArrayList<>(StandardMocks.createAll(limitedContexts));
     if (vendor) {
       mocks.addAll(VendorMocks.createAll(contexts));
+    }
+    if (rest) {
+      mocks.addAll(RestMocks.createAll(contexts));
     }
     return mocks;
   }

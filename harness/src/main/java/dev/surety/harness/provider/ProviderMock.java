@@ -8,7 +8,7 @@ public interface ProviderMock {
 
   /**
    * Returns the provider's settings in the cluster's YAML configuration, without its name and
-   * without indentation.
+   * without indentation. They are empty if the mock is no provider.
    *
    * @param baseUrl such as {@code http://127.0.0.1:9001/NAME}
    */

@@ -109,6 +109,19 @@ public record ClusterStatistics(int partitionCount, Map<Integer, PartitionStatis
         .orElse(0);
   }
 
+  /** Returns an error of the provider's resolver that delays work, or an empty string. */
+  public String getCredentialsError(String provider) {
+    return partitions.values().stream()
+        .map(
+            partition ->
+                partition
+                    .getProvidersOrDefault(provider, ProviderStatistics.getDefaultInstance())
+                    .getCredentialsError())
+        .filter(error -> !error.isEmpty())
+        .findFirst()
+        .orElse("");
+  }
+
   /** Returns the figure of each partition. */
   public LongStream listProcessorFigures(
       String processorId, ToLongFunction<ProcessorStatistics> figure) {

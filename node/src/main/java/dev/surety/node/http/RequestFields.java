@@ -16,7 +16,7 @@ import java.util.function.Consumer;
 
 /** The JSON object in the body of an operator's request. An empty body has no field. */
 public final class RequestFields {
-  private static final int MAX_BODY_BYTES = 2 * Limits.MAX_RESULT_BYTES;
+  private static final int MAX_BODY_BYTES = 2 * Limits.MAX_SHORT_RESULT_BYTES;
 
   private final Map<String, ByteString> values = new HashMap<>();
 

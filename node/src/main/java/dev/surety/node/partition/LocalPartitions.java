@@ -4,6 +4,7 @@ import dev.surety.core.leader.PartitionSettings;
 import dev.surety.core.memory.PartitionMemory;
 import dev.surety.core.partition.Partition;
 import dev.surety.core.port.Clock;
+import dev.surety.core.port.CredentialStatus;
 import dev.surety.core.port.LanePriority;
 import dev.surety.core.port.LocalProcess;
 import dev.surety.core.port.PartitionPorts;
@@ -239,6 +240,21 @@ public final class LocalPartitions implements LocalLeaders {
       @Override
       public long getCredentialFingerprint(ProviderDefinition provider, String account) {
         return providers.getCredentialFingerprint(provider, account);
+      }
+
+      @Override
+      public ProviderDefinition addLocalDeclarations(ProviderDefinition provider) {
+        return providers.addLocalDeclarations(provider);
+      }
+
+      @Override
+      public CredentialStatus getCredentialStatus(ProviderDefinition provider, String account) {
+        return providers.getCredentialStatus(provider, account);
+      }
+
+      @Override
+      public void resolveCredentials(ProviderDefinition provider, String account, Runnable onDone) {
+        providers.resolveCredentials(provider, account, () -> thread.execute(onDone));
       }
 
       @Override

@@ -263,7 +263,7 @@ components:
         withdrawn: {type: [string, "null"], description: The cause for which an open obligation was withdrawn}
         waiting_reason:
           enum: [behind_earlier_obligation, not_before, rate_limit, concurrency_limit, paused, circuit_open, misconfigured,
-                 throttled, call_in_flight, retry_backoff, accepted, in_doubt, refused, outdated_settings, archive, credentials, withheld, ready, none, null]
+                 throttled, call_in_flight, retry_backoff, accepted, in_doubt, refused, outdated_settings, archive, credentials, earlier_request, withheld, ready, none, null]
         waiting_detail: {type: [string, "null"], description: The reason as a sentence}
         blocked_by: {type: [string, "null"], description: The head of its lane}
         attempt_count: {type: integer}
@@ -367,10 +367,13 @@ components:
             abort: {type: boolean}
             request_lifetime_ms: {type: [integer, "null"]}
             enforces_deadline: {type: boolean}
+            repeatable: {type: boolean}
         open_count: {type: [integer, "null"]}
         in_doubt_count: {type: [integer, "null"]}
         refused_count: {type: [integer, "null"]}
         outdated_settings_count: {type: [integer, "null"]}
+        awaiting_credentials_count: {type: [integer, "null"], description: "Obligations that wait for a token from the provider's resolver"}
+        credentials_error: {type: [string, "null"], description: "While obligations wait for tokens: the resolver's latest error"}
         unanswered_count: {type: [integer, "null"], description: Obligations whose last call got no answer or a server error}
         failing_cleanup_count: {type: [integer, "null"]}
         oldest_open_age_ms: {type: [integer, "null"], description: Of the lane heads that leaders have cached}

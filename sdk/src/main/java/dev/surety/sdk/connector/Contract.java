@@ -16,6 +16,7 @@ import java.util.Set;
  * @param prepare an inert object is created first, and every later call gets its handle
  * @param notAppliedStatuses the statuses among 409 and 5xx that prove that nothing was applied
  * @param cleanup the provider retains what a send created until a cleanup call
+ * @param repeatable a repeated request does no harm, so one without an answer is sent again
  */
 public record Contract(
     Optional<Duration> keyRetention,
@@ -26,11 +27,36 @@ public record Contract(
     boolean cachesErrors,
     boolean prepare,
     Set<Integer> notAppliedStatuses,
-    boolean cleanup) {
+    boolean cleanup,
+    boolean repeatable) {
   public static final Contract NONE = builder().build();
 
   public Contract {
     notAppliedStatuses = Set.copyOf(notAppliedStatuses);
+  }
+
+  /** Creates a contract that is not {@code repeatable}. */
+  public Contract(
+      Optional<Duration> keyRetention,
+      Optional<Duration> lookupLag,
+      boolean abort,
+      Optional<Duration> requestLifetime,
+      boolean enforcesDeadline,
+      boolean cachesErrors,
+      boolean prepare,
+      Set<Integer> notAppliedStatuses,
+      boolean cleanup) {
+    this(
+        keyRetention,
+        lookupLag,
+        abort,
+        requestLifetime,
+        enforcesDeadline,
+        cachesErrors,
+        prepare,
+        notAppliedStatuses,
+        cleanup,
+        false);
   }
 
   /** Creates a contract without {@code cleanup}. */
@@ -69,6 +95,7 @@ public record Contract(
     private boolean cachesErrors;
     private boolean prepare;
     private boolean cleanup;
+    private boolean repeatable;
     private Set<Integer> notAppliedStatuses = Set.of();
 
     private Builder() {}
@@ -113,6 +140,11 @@ public record Contract(
       return this;
     }
 
+    public Builder repeatable(boolean value) {
+      repeatable = value;
+      return this;
+    }
+
     public Builder notAppliedStatuses(Set<Integer> value) {
       notAppliedStatuses = value;
       return this;
@@ -128,7 +160,8 @@ public record Contract(
           cachesErrors,
           prepare,
           notAppliedStatuses,
-          cleanup);
+          cleanup,
+          repeatable);
     }
   }
 }

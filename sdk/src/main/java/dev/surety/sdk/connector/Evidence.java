@@ -57,7 +57,8 @@ public record Evidence(
     UNTRACEABLE,
     APPLIED_BUT_MISCONFIGURED,
     INCONCLUSIVE,
-    UNCONFIRMED
+    UNCONFIRMED,
+    DECLINED_REQUEST
   }
 
   /** The calls that a refusal applies to. */
@@ -113,6 +114,14 @@ public record Evidence(
   /** No request with this key and body, earlier or later, can ever take effect. */
   public static Evidence declined(String message) {
     return create(Kind.DECLINED, message, "");
+  }
+
+  /**
+   * This send was declined, which says nothing about earlier requests. The obligation fails as
+   * declined once none of them can have taken effect, and is not sent again.
+   */
+  public static Evidence declinedRequest(String message) {
+    return create(Kind.DECLINED_REQUEST, message, "");
   }
 
   /** Declined, but a request could still take effect, so the runtime aborts first. */

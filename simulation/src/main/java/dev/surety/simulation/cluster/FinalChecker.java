@@ -26,6 +26,7 @@ final class FinalChecker {
           Table.OPEN_OBLIGATIONS,
           Table.LANES,
           Table.LANE_HEADS,
+          Table.LANE_HOLDS,
           Table.DEADLINES,
           Table.SUPERSEDE_KEYS,
           Table.BEHIND_STREAMS,

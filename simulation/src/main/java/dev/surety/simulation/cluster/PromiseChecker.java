@@ -418,10 +418,15 @@ final class PromiseChecker {
   void checkEffect(ProviderCall call) {
     ObligationId id = call.id();
     Tracked tracked = getTrackedByKey(call);
-    require(++tracked.effectCount == 1, "duplicate effect", id);
-    reruns.checkEffect(call.obligation());
-    if (comparesWork) {
-      restores.checkEffect(call.obligation());
+    boolean isRepeat = tracked.effectCount > 0 && call.provider().getContract().getRepeatable();
+    if (isRepeat) {
+      archive.counts.merge("repeated_effect", 1L, Long::sum);
+    } else {
+      require(++tracked.effectCount == 1, "duplicate effect", id);
+      reruns.checkEffect(call.obligation());
+      if (comparesWork) {
+        restores.checkEffect(call.obligation());
+      }
     }
     // A restore can lose a copy, whose key then belongs to its denied original again.
     if (tracked.settled != null
@@ -433,7 +438,12 @@ final class PromiseChecker {
     Long previousOffset =
         lastEffectOffsets.put(
             List.of(id.stream(), request.getProvider(), request.getTarget()), id.offset());
-    require(previousOffset == null || previousOffset < id.offset(), "reordered effect", id);
+    require(
+        previousOffset == null
+            || previousOffset < id.offset()
+            || (isRepeat && previousOffset == id.offset()),
+        "reordered effect",
+        id);
   }
 
   void checkAcknowledgement(String stream, AppendRequest request, AppendResponse response) {
@@ -552,6 +562,7 @@ final class PromiseChecker {
             && tracked.hasDeclinedLookup
             && !tracked.isKnownJob;
     return (contract.hasKeyRetentionMs() && !hasAmbiguousDecline)
+        || (contract.getRepeatable() && !tracked.rejected)
         || contract.getAbort()
         || Contracts.canProveAbsenceByLookup(contract);
   }

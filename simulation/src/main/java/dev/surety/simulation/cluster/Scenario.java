@@ -31,6 +31,24 @@ record Scenario(
   static final long MAX_PAUSE_MS = 6_000;
   static final long REQUEST_LIFETIME_MS = 2_000;
 
+  /** Returns this scenario with a repeatable first provider. */
+  Scenario withRepeatableProvider() {
+    List<ProviderDefinition> changed = new ArrayList<>(providers);
+    changed.set(
+        0,
+        providers.getFirst().toBuilder()
+            .setContract(LegalContracts.createRepeatable(REQUEST_LIFETIME_MS))
+            .build());
+    return new Scenario(
+        replicaCount,
+        resolvable,
+        dropMarkProbability,
+        ambiguityProbability,
+        faultDurationMs,
+        maxClockOffsetMs,
+        changed);
+  }
+
   static Scenario draw(Timeline timeline, int replicaCount) {
     boolean resolvable = timeline.drawChance(0.4);
     List<Contract> contracts =

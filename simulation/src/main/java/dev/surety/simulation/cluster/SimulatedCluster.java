@@ -60,6 +60,12 @@ public final class SimulatedCluster {
    */
   public static final long SENT_EVENT_SEED_OFFSET = 70_000_000;
 
+  /**
+   * The million seeds from this offset have a repeatable provider. It counts from 0 and from each
+   * of the seeds above.
+   */
+  public static final long REPEATABLE_SEED_OFFSET = 42_000_000;
+
   private static final long RANGE_SEED_COUNT = 100_000_000;
 
   /** The second half of each 10,000,000 seeds has five nodes and replicas. */
@@ -115,9 +121,12 @@ public final class SimulatedCluster {
 
   private SimulatedCluster(long seed) {
     timeline = new Timeline(seed);
-    scenario =
+    boolean isRepeatable =
+        seed % RANGE_SEED_COUNT / 1_000_000 * 1_000_000 == REPEATABLE_SEED_OFFSET;
+    Scenario drawn =
         Scenario.draw(
             timeline, seed % (2 * FIVE_REPLICA_SEED_OFFSET) < FIVE_REPLICA_SEED_OFFSET ? 3 : 5);
+    scenario = isRepeatable ? drawn.withRepeatableProvider() : drawn;
     clockFaults = new ClockFaults(this);
     rebuilds = timeline.drawChance(0.3);
     // Not drawn, so that the other seeds, which include the regression seeds, keep their runs.
@@ -144,7 +153,7 @@ public final class SimulatedCluster {
     configuration =
         ClusterConfiguration.newBuilder()
             .setFeatureVersion(
-                seed % 7 == 3 && !archive.isUsed
+                seed % 7 == 3 && !archive.isUsed && !isRepeatable
                     ? FeatureVersions.OLDEST_SERVED
                     : FeatureVersions.LATEST)
             .setClusterId("cluster-" + seed)

@@ -251,7 +251,9 @@ final class SimulatedProvider {
 
   private void finishOperation(ProviderCall call, Operation operation) {
     operation.finishedAtMs = timeline.getWallMs();
-    if (operation.state != EvidenceKind.EVIDENCE_KIND_APPLIED && timeline.drawChance(0.05)) {
+    boolean mayDecline =
+        operation.state != EvidenceKind.EVIDENCE_KIND_APPLIED || contract.getRepeatable();
+    if (mayDecline && timeline.drawChance(0.05)) {
       operation.state = EvidenceKind.EVIDENCE_KIND_DECLINED;
       cluster.checker.recordRejection(call);
     } else {

@@ -32,6 +32,7 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -94,7 +95,9 @@ public final class Explorer {
 
   /** The rules ignore enforces_deadline, which only changes how the leader learns of a lapse. */
   public static List<Contract> listContracts() {
-    return LegalContracts.listContracts(100_000, 5_000, 5_000).stream()
+    return Stream.concat(
+            Stream.of(LegalContracts.createRepeatable(5_000)),
+            LegalContracts.listContracts(100_000, 5_000, 5_000).stream())
         .filter(contract -> !contract.getEnforcesDeadline())
         .toList();
   }
@@ -112,7 +115,7 @@ public final class Explorer {
     visited.addWorld(initial, /* parentIndex= */ 0);
     for (int index = 0; index < visited.getCount(); index++) {
       World world = visited.getWorld(index);
-      String violation = world.findViolation();
+      String violation = world.findViolation(contract);
       if (violation != null) {
         return new Result(visited.getCount(), violation + " after " + getTrace(visited, index));
       }
@@ -136,6 +139,9 @@ public final class Explorer {
         listClockSteps(world, index, open, steps);
       }
       providerModel.listOwnSteps(world, index, steps);
+    }
+    if (world.isLaneHeld() && !world.hasSendInFlight(0)) {
+      steps.accept("the attempts of the hold lapse", world.releaseLane());
     }
     archiveModel.listSteps(world, steps);
     for (Message message : world.messages()) {
@@ -295,7 +301,10 @@ public final class Explorer {
     EvidenceRules.Transition transition =
         EvidenceRules.applyEvidence(open, contract, reply.evidence());
     return transition.outcome() != null
-        ? world.settle(reply.index(), transition.outcome())
+        ? world.settle(
+            reply.index(),
+            transition.outcome(),
+            EffectRules.holdsLane(transition.obligation(), contract, transition.outcome()))
         : world.withItem(
             reply.index(),
             item.withOpen(

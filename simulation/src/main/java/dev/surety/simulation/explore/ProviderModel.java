@@ -42,6 +42,16 @@ final class ProviderModel {
       case CALL_KIND_SEND -> {
         listSendReplies(selectObject(remote, request), answer);
         listUnconfirmedReplies(world, request, selectObject(remote, request), steps);
+        if (replies == Replies.ALL) {
+          Evidence.Builder decline = createEvidence(request, EvidenceKind.EVIDENCE_KIND_DECLINED);
+          listReplies(
+              world,
+              request,
+              decline.setAttemptOnly(true).build(),
+              selectObject(remote, request),
+              retained,
+              steps);
+        }
         if (request.number()
             > 1) { // Without an earlier attempt, the rules treat it like THROTTLED.
           answer.accept(EvidenceKind.EVIDENCE_KIND_REFUSED, selectObject(remote, request));

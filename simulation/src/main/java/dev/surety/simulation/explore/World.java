@@ -2,6 +2,7 @@ package dev.surety.simulation.explore;
 
 import dev.surety.core.effect.Reservations;
 import dev.surety.protocol.CallKind;
+import dev.surety.protocol.Contract;
 import dev.surety.protocol.Evidence;
 import dev.surety.protocol.OpenObligation;
 import dev.surety.protocol.Outcome;
@@ -100,8 +101,12 @@ record World(List<Item> lane, Set<Message> messages, boolean reordered, @Nullabl
     return new World(lane, Set.copyOf(result), reordered, archive);
   }
 
-  /** Records an outcome. Only a send can still matter after it. */
   World settle(int index, Outcome outcome) {
+    return settle(index, outcome, /* holdsLane= */ false);
+  }
+
+  /** Records an outcome. Only a send can still matter after it. */
+  World settle(int index, Outcome outcome, boolean holdsLane) {
     Set<Message> remaining = new HashSet<>(messages);
     remaining.removeIf(message -> message.index() == index && !isSend(message));
     World result =
@@ -111,7 +116,10 @@ record World(List<Item> lane, Set<Message> messages, boolean reordered, @Nullabl
     if (index > 0 || next == null) {
       return result;
     }
-    OpenObligation.Builder head = next.toBuilder().clearPreviousOffset();
+    OpenObligation.Builder head = next.toBuilder();
+    if (!holdsLane) {
+      head.clearPreviousOffset();
+    }
     if (archive != null) {
       Reservations.inheritBarrier(
           Objects.requireNonNull(lane.get(0).open()), outcome, UNARCHIVED_INDEX, head);
@@ -119,14 +127,26 @@ record World(List<Item> lane, Set<Message> messages, boolean reordered, @Nullabl
     return result.withItem(1, lane.get(1).withOpen(head.build()));
   }
 
+  /** The model keeps the second obligation behind the first for as long as that holds the lane. */
+  boolean isLaneHeld() {
+    OpenObligation next = lane.get(1).open();
+    return lane.get(0).open() == null && next != null && next.hasPreviousOffset();
+  }
+
+  World releaseLane() {
+    OpenObligation next = Objects.requireNonNull(lane.get(1).open());
+    return withItem(1, lane.get(1).withOpen(next.toBuilder().clearPreviousOffset().build()));
+  }
+
   boolean hasSendInFlight(int index) {
     return messages.stream().anyMatch(message -> message.index() == index && isSend(message));
   }
 
   /** Returns the promise that this state breaks, or null. */
-  @Nullable String findViolation() {
+  @Nullable String findViolation(Contract contract) {
     for (Item item : lane) {
-      int effectCount = item.remote().effectCount();
+      int effectCount =
+          Math.min(item.remote().effectCount(), contract.getRepeatable() ? 1 : Integer.MAX_VALUE);
       Outcome outcome = item.outcome();
       if (effectCount > 1) {
         return "duplicate effect";

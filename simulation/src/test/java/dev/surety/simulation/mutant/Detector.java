@@ -30,6 +30,11 @@ record Detector(String searchMethod, String argument, List<Path> additionalClass
     return new Detector("simulateSeeds", violationPattern, List.of());
   }
 
+  /** As {@link #simulate}, with the seeds that have a repeatable provider. */
+  static Detector simulateRepeatable(String violationPattern) {
+    return new Detector("simulateRepeatableSeeds", violationPattern, List.of());
+  }
+
   /** As {@link #explore}, with a restore from the archive. */
   static Detector exploreRestores(String violationPattern) {
     return new Detector("exploreRestores", violationPattern, List.of());

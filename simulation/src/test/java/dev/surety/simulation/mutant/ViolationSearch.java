@@ -49,6 +49,12 @@ public final class ViolationSearch {
         violationPattern);
   }
 
+  public static boolean simulateRepeatableSeeds(String violationPattern) {
+    return searchSeeds(
+        index -> SimulatedCluster.runSeed(SimulatedCluster.REPEATABLE_SEED_OFFSET + index),
+        violationPattern);
+  }
+
   public static boolean exploreRestores(String violationPattern) {
     Pattern expected = Pattern.compile(violationPattern);
     return Explorer.listContracts().stream()

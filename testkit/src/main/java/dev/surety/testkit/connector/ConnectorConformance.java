@@ -84,6 +84,9 @@ public final class ConnectorConformance {
     if (contract.keyRetention().isPresent()) {
       checks.put("key_retention", this::checkRepeatedSend);
     }
+    if (contract.repeatable()) {
+      checks.put("repeatable", this::checkRepeatable);
+    }
     if (contract.lookupLag().isPresent()) {
       checks.put("lookup", this::checkLookup);
       checks.put("send_after_lookup", this::checkSendAfterLookup);
@@ -134,7 +137,10 @@ public final class ConnectorConformance {
       expectKind(
           "the abort after a decline", runAbort(obligation), Set.of(Kind.ABORTED, Kind.DECLINED));
     } else {
-      expectKind("a refused send", evidence, Set.of(Kind.DECLINED, Kind.INVALID, Kind.REFUSED));
+      expectKind(
+          "a refused send",
+          evidence,
+          Set.of(Kind.DECLINED, Kind.DECLINED_REQUEST, Kind.INVALID, Kind.REFUSED));
     }
     boolean barsKey =
         evidence.kind() == Kind.DECLINED || evidence.kind() == Kind.DECLINED_PENDING_ABORT;
@@ -179,6 +185,18 @@ public final class ConnectorConformance {
         obligation.pollUntilSettled(evidence, false),
         contract.lookupLag().isPresent() ? EFFECT_OR_DOUBT : Set.of(Kind.APPLIED));
     checkConcurrentSends();
+  }
+
+  /** Only a reply to the repeat can fulfil an obligation whose first response was lost. */
+  private void checkRepeatable() {
+    TrialObligation obligation = createPreparedObligation();
+    obligation.sendRequest(obligation.buildSend().request());
+    waitForSettlement();
+    expectKind(
+        "a repeated send", obligation.runExchange(obligation.buildSend()), Set.of(Kind.APPLIED));
+    require(
+        obligation.countEffects() > 0,
+        "effect count after a repeated send: expected 1 or 2, actual 0");
   }
 
   private void checkConcurrentSends() {

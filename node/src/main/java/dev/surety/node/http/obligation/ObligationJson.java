@@ -156,7 +156,12 @@ final class ObligationJson {
       case WAIT_REASON_ARCHIVE ->
           "It waits for the archive, or for the confirmation of a restore. A test copy sends nothing.";
       case WAIT_REASON_CREDENTIALS ->
-          "It waits for its account's token from the resolver of " + provider + ".";
+          "It waits for its account's token from the resolver of "
+              + provider
+              + (view.getCredentialsError().isEmpty() ? "." : ": " + view.getCredentialsError());
+      case WAIT_REASON_EARLIER_REQUEST ->
+          "An unanswered request of obligation %s can still take effect, until its request_lifetime is over."
+              .formatted(new ObligationId(view.getStream(), view.getBlockedByOffset()));
       case WAIT_REASON_NOT_BEFORE ->
           "It must not be sent before " + RoundedTime.getNotBefore(request) + ".";
       case WAIT_REASON_RATE_LIMIT ->

@@ -196,8 +196,8 @@ public final class ObligationRoutes {
     String detailField;
     if (kind == OutcomeKind.OUTCOME_KIND_FULFILLED) {
       detailField = "result";
-      if (fields.getJson("result").size() > Limits.MAX_RESULT_BYTES) {
-        throw Refusals.createTooLarge("result", Limits.MAX_RESULT_BYTES, "bytes");
+      if (fields.getJson("result").size() > Limits.MAX_SHORT_RESULT_BYTES) {
+        throw Refusals.createTooLarge("result", Limits.MAX_SHORT_RESULT_BYTES, "bytes");
       }
       outcome.setResultJson(fields.getJson("result"));
     } else if (kind == OutcomeKind.OUTCOME_KIND_EXPIRED) {

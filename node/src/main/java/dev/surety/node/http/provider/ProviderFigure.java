@@ -18,6 +18,10 @@ public enum ProviderFigure {
       false,
       "Obligations whose last call got no answer or a server error",
       ProviderStatistics::getUnansweredCount),
+  AWAITING_CREDENTIALS(
+      false,
+      "Obligations that wait for a token from their provider's resolver",
+      ProviderStatistics::getAwaitingCredentialsCount),
   FAILING_CLEANUP(
       false,
       "Settled obligations whose last cleanup call failed",

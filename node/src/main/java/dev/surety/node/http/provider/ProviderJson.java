@@ -54,6 +54,7 @@ public final class ProviderJson {
     }
     json.writeBooleanField("complete", complete);
     Json.writeLowerBound(json, "oldest_open_age_ms", complete, statistics.getOldestOpenAgeMs(name));
+    Json.writeText(json, "credentials_error", statistics.getCredentialsError(name));
     ProviderStatus status = findStatus(name, statuses);
     writeScheduling(json, status);
     long openCount = ProviderFigure.OPEN.sumFigure(statistics, name);
@@ -122,5 +123,6 @@ public final class ProviderJson {
         contract.hasRequestLifetimeMs(),
         contract.getRequestLifetimeMs());
     json.writeBooleanField("enforces_deadline", contract.getEnforcesDeadline());
+    json.writeBooleanField("repeatable", contract.getRepeatable());
   }
 }

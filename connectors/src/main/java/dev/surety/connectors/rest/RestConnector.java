@@ -1,0 +1,150 @@
+package dev.surety.connectors.rest;
+
+import dev.surety.connectors.ParseCache;
+import dev.surety.connectors.PayloadSchema;
+import dev.surety.connectors.StructuredSettings;
+import dev.surety.connectors.UnknownOperationException;
+import dev.surety.connectors.http.HttpReplies;
+import dev.surety.connectors.http.SuccessRule;
+import dev.surety.core.effect.ReplyDeclarations;
+import dev.surety.sdk.connector.Call;
+import dev.surety.sdk.connector.Connector;
+import dev.surety.sdk.connector.Contract;
+import dev.surety.sdk.connector.Exchange;
+import dev.surety.sdk.connector.InvalidSettingException;
+import dev.surety.sdk.connector.Setting;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** Calls any HTTP API by the operations of its configuration, as in docs/rest.md. */
+public final class RestConnector implements Connector, PayloadSchema, StructuredSettings {
+  static final Setting PAYLOAD_POINTER = Setting.optional("payload_pointer");
+
+  private static final Setting OPERATIONS = Setting.required("operations");
+  private static final Setting HEADERS = Setting.optional("headers");
+
+  /** An obligation that names no operation gets this one. */
+  private static final String DEFAULT_OPERATION = "default";
+
+  private final ParseCache<Map<String, Operation>> operations =
+      new ParseCache<>(RestConnector::parseOperations);
+  private final ParseCache<Map<String, Template>> headers =
+      new ParseCache<>(RestConnector::parseHeaders);
+
+  @Override
+  public String getName() {
+    return ReplyDeclarations.REST_CONNECTOR;
+  }
+
+  @Override
+  public List<Setting> getSettings() {
+    return List.of(
+        OPERATIONS,
+        HEADERS,
+        Setting.optional(Template.TOKEN).asSecret(),
+        PAYLOAD_POINTER,
+        HttpReplies.THROTTLE_SCOPE);
+  }
+
+  @Override
+  public Set<String> listStructuredSettings() {
+    return Set.of(OPERATIONS.name(), HEADERS.name());
+  }
+
+  @Override
+  public void validateSetting(Setting setting, String value) {
+    if (setting.equals(OPERATIONS)) {
+      operations.parseText(value);
+    } else if (setting.equals(HEADERS)) {
+      headers.parseText(value);
+    } else if (setting.equals(PAYLOAD_POINTER)) {
+      SuccessRule.parsePointer(value);
+    } else if (setting.equals(HttpReplies.THROTTLE_SCOPE)) {
+      HttpReplies.validateThrottleScope(value);
+    }
+  }
+
+  @Override
+  public void validateContract(Map<String, String> settings, Contract contract) {
+    if (settings.containsKey(OPERATIONS.name())) {
+      getOperations(settings).values().forEach(operation -> operation.validateContract(contract));
+    }
+  }
+
+  @Override
+  public Set<String> listOperations(Map<String, String> settings) {
+    return getOperations(settings).keySet();
+  }
+
+  @Override
+  public Contract declareContract(Contract configured) {
+    return configured;
+  }
+
+  @Override
+  public Exchange buildSend(Call call) {
+    return getOperation(call).buildSend(new CallValues(call), getHeaders(call));
+  }
+
+  @Override
+  public Exchange buildLookup(Call call) {
+    return getOperation(call)
+        .lookup()
+        .orElseThrow(() -> new InvalidSettingException("lookup: the operation has none"))
+        .buildExchange(new CallValues(call), getHeaders(call));
+  }
+
+  @Override
+  public Exchange buildAbort(Call call) {
+    return getOperation(call)
+        .abort()
+        .orElseThrow(() -> new InvalidSettingException("abort: the operation has none"))
+        .buildExchange(new CallValues(call), getHeaders(call));
+  }
+
+  @Override
+  public void rejectUnknownFields(Call call) {
+    getOperation(call).rejectUnusedFields(new CallValues(call), getHeaders(call));
+  }
+
+  private Operation getOperation(Call call) {
+    Map<String, Operation> all = getOperations(call.settings());
+    Operation operation =
+        all.get(call.operation().isEmpty() ? DEFAULT_OPERATION : call.operation());
+    if (operation == null) {
+      throw new UnknownOperationException(call.operation(), all.keySet());
+    }
+    return operation;
+  }
+
+  private Map<String, Operation> getOperations(Map<String, String> settings) {
+    return operations.parseText(settings.getOrDefault(OPERATIONS.name(), "{}"));
+  }
+
+  private Map<String, Template> getHeaders(Call call) {
+    return headers.parseText(call.settings().getOrDefault(HEADERS.name(), "{}"));
+  }
+
+  private static Map<String, Operation> parseOperations(String json) {
+    Section section = Section.parseSetting(json);
+    if (section.listKeys().isEmpty() || section.listKeys().contains("")) {
+      throw section.createError("expected at least one operation, each with a name");
+    }
+    return section.listKeys().stream()
+        .collect(
+            Collectors.toUnmodifiableMap(
+                name -> name, name -> Operation.parse(name, section.getChild(name))));
+  }
+
+  private static Map<String, Template> parseHeaders(String json) {
+    Section section = Section.parseSetting(json);
+    Map<String, Template> headers = RequestTemplate.parseHeaders(section);
+    if (headers.values().stream()
+        .anyMatch(value -> value.placeholders().contains(Template.NOT_AFTER))) {
+      throw section.createError("{not_after_ms} is only for an operation's own request");
+    }
+    return headers;
+  }
+}
