@@ -15,6 +15,7 @@
     <module>connectors</module>
     <module>raft</module>
     <module>archive</module>
+    <module>tracing</module>
     <module>node</module>
     <module>worker</module>
     <module>client</module>
@@ -86,6 +87,11 @@
       <dependency>
         <groupId>dev.surety</groupId>
         <artifactId>surety-raft</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.surety</groupId>
+        <artifactId>surety-tracing</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

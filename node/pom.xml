@@ -21,6 +21,10 @@
     </dependency>
     <dependency>
       <groupId>dev.surety</groupId>
+      <artifactId>surety-tracing</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.surety</groupId>
       <artifactId>surety-archive</artifactId>
     </dependency>
     <dependency>

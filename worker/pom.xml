@@ -23,6 +23,12 @@
       <artifactId>surety-protocol</artifactId>
     </dependency>
     <dependency>
+      <!-- Only the command needs it, so the test kit's users do not get it. -->
+      <groupId>dev.surety</groupId>
+      <artifactId>surety-tracing</artifactId>
+      <optional>true</optional>
+    </dependency>
+    <dependency>
       <groupId>org.ow2.asm</groupId>
       <artifactId>asm</artifactId>
       <version>9.11.1</version>

@@ -544,3 +544,19 @@ test('an obligation that a rerun has replaced cannot be resubmitted', async () =
     await page.getByRole('button', { name: 'Resubmit' }).waitFor({ state: 'detached' });
   });
 });
+
+test("a stream's timers are listed as text, with the count of those that an import has not set", async () => {
+  await appendRecords('timed', 0, 1);
+  const timer = { processor: 'billing', name: MARKUP, due_at: '2030-01-31T00:00:00Z', unconfirmed: false, data: null };
+  await usePage(async (page) => {
+    await rewriteResponse(page, '/v1/streams/timed/timers', (body) => body.replace('[]', JSON.stringify([timer])));
+    await rewriteResponse(page, '/v1/streams/timed', (body) =>
+      body.replace('"discarded_timer_count":0', '"discarded_timer_count":2'),
+    );
+    await openStream(page, 'timed');
+    const panel = getPanel(page, 'Timers');
+    await panel.getByText(MARKUP).waitFor();
+    await panel.getByText('2030-01-31 00:00:00Z').waitFor();
+    await panel.getByText('2 not set by an import').waitFor();
+  });
+});

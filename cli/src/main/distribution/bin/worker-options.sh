@@ -95,3 +95,10 @@ options+=(-XX:TieredStopAtLevel=1)
 options+=(-XX:+UnlockDiagnosticVMOptions -XX:-AOTReplayTraining)
 # Interpreted code makes an event far more expensive, so every compiler thread starts at once.
 options+=(-XX:-UseDynamicNumberOfCompilerThreads)
+
+# Appended, so that the cache stays valid, and only if needed, so that no other start searches them.
+if [[ " $*" == *" --otlp-endpoint"* ]]; then
+  for library in "$surety_home"/lib/{surety-tracing,opentelemetry-*}.jar; do
+    class_path+=:$library
+  done
+fi

@@ -13,6 +13,7 @@ import {
 } from './dom.js';
 import { renderObligationPage } from './listings.js';
 import { renderTimeline } from './timeline.js';
+import { renderTimers } from './timers.js';
 
 /** @import { Stream } from "./types.js" */
 
@@ -33,8 +34,9 @@ export async function renderStream(parameters) {
       ),
     ];
   }
-  const [open, timeline] = await Promise.all([
+  const [open, timers, timeline] = await Promise.all([
     renderObligationPage({ state: 'open', stream: name }, '', OPEN_PAGE_SIZE),
+    renderTimers(name, stream),
     renderTimeline(name, stream.next_offset, parameters),
   ]);
   const unknown = createLink('Unknown outcomes', 'obligations', { state: 'outcome_unknown', stream: name });
@@ -46,6 +48,7 @@ export async function renderStream(parameters) {
       createElement('div', 'row muted', `Count: ${formatCount(stream.open_obligation_count)}`, unknown),
       ...open,
     ),
+    timers,
     timeline,
   ];
 }

@@ -202,8 +202,15 @@ export interface FailurePage {
   next_page_token: string | null;
 }
 
+export interface TimerPage {
+  timers: { processor: string; name: string; due_at: string; unconfirmed: boolean; data: unknown }[];
+  next_page_token: string | null;
+}
+
 export interface Stream {
   next_offset: number;
+  discarded_timer_count?: number;
+  overdue_timer_count?: number;
   open_obligation_count: number;
   processors: { id: string; cursor: number; lag: number; failure: Failure | null }[];
 }

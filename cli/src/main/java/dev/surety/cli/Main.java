@@ -14,6 +14,7 @@ import dev.surety.cli.operator.RecoveryCommand;
 import dev.surety.cli.operator.StandardOutput;
 import dev.surety.cli.operator.StreamsCommand;
 import dev.surety.cli.operator.TailCommand;
+import dev.surety.cli.operator.TimersCommand;
 import dev.surety.cli.operator.TokensCommand;
 import dev.surety.harness.bench.BenchCommand;
 import dev.surety.harness.chaos.ChaosCommand;
@@ -59,6 +60,7 @@ public final class Main {
     commands.put("obligations", ObligationsCommand::new);
     commands.put("outcomes", OutcomesCommand::new);
     commands.put("streams", StreamsCommand::new);
+    commands.put("timers", TimersCommand::new);
     commands.put("providers", ProvidersCommand::new);
     commands.put("processors", ProcessorsCommand::new);
     commands.put("archive", ArchiveCommand::new);

@@ -100,17 +100,26 @@ public final class AdminClient {
    * Returns their offsets. Needs only the append scope.
    */
   public List<Long> importEvents(String stream, List<NewEvent> events) {
-    String body = "[" + String.join(",", events.stream().map(NewEvent::toString).toList()) + "]";
-    Request request =
-        Request.createForStream("POST", stream, "events")
-            .withQuery("import", true)
-            .withBody("application/json", ClientJson.encodeUtf8("events", body));
-    return transport
-        .fetchJson(request)
-        .path("offsets")
-        .valueStream()
-        .map(JsonNode::asLong)
-        .toList();
+    return importEvents(stream, events, false);
+  }
+
+  /** With {@code keepTimers}, the events also set the timers that are not due yet. */
+  public List<Long> importEvents(String stream, List<NewEvent> events, boolean keepTimers) {
+    return new WaitResult(transport.fetchJson(createImport(stream, events, keepTimers))).offsets();
+  }
+
+  /** Also waits until the events are processed, and so learns how many timers were discarded. */
+  public WaitResult importAndWait(
+      String stream, List<NewEvent> events, boolean keepTimers, Duration timeout) {
+    return new WaitResult(
+        transport.fetchAfterWait(
+            createImport(stream, events, keepTimers).withQuery("wait", "processed"), timeout));
+  }
+
+  private static Request createImport(String stream, List<NewEvent> events, boolean keepTimers) {
+    return Request.createAppend(stream, events)
+        .withQuery("import", true)
+        .withQuery("keep_timers", keepTimers ? true : null);
   }
 
   /** Once a pause has returned, the processor commits nothing until it is resumed. */
@@ -150,7 +159,7 @@ public final class AdminClient {
       @Nullable String processorId, Selection selection, ObligationStatus.Filter filter) {
     Request request =
         selection
-            .createListing()
+            .createListing("obligations")
             .withQuery("processor", processorId)
             .withQuery("state", filter.name().toLowerCase(Locale.ROOT));
     return Pages.streamItems(transport, request, "obligations").map(ObligationStatus::new);
@@ -215,6 +224,24 @@ public final class AdminClient {
       Selection selection, boolean dryRun, String comment, Consumer<JsonNode> onItem) {
     Request request =
         Request.create("POST", "recovery", "confirm-timers").withJson(Map.of("comment", comment));
+    return runPages(request, selection, dryRun, onItem);
+  }
+
+  /**
+   * Sets the selected timers that imports have discarded. Times select the due time.
+   *
+   * @param includeOverdue also sets those that were due before their import, which fire at once
+   */
+  public BulkResult restoreTimers(
+      Selection selection,
+      boolean includeOverdue,
+      boolean dryRun,
+      String comment,
+      Consumer<JsonNode> onItem) {
+    Request request =
+        Request.create("POST", "timers", "restore")
+            .withQuery("overdue", includeOverdue)
+            .withJson(Map.of("comment", comment));
     return runPages(request, selection, dryRun, onItem);
   }
 

@@ -38,6 +38,16 @@ public record ObligationStatus(JsonNode json) {
     return json.path("target").asText();
   }
 
+  /** Returns the offset of the event for which it was recorded. */
+  public long sourceOffset() {
+    return json.path("source_offset").asLong();
+  }
+
+  /** Returns that event's id, or nothing if release 0.3.0 has recorded the obligation. */
+  public Optional<String> sourceEventId() {
+    return findText("source_event_id");
+  }
+
   public boolean isInDoubt() {
     return json.path("in_doubt").asBoolean();
   }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.surety.sdk.Json;
 import java.net.URLEncoder;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -82,6 +83,12 @@ record Request(
   Request withEvents(String leaderStream, byte[] json) {
     return new Request(method, target, leaderStream, headers, body, Repetition.CONCURRENT)
         .withBody("application/json", json);
+  }
+
+  static Request createAppend(String stream, List<NewEvent> events) {
+    String body = "[" + String.join(",", events.stream().map(NewEvent::toString).toList()) + "]";
+    return createForStream("POST", stream, "events")
+        .withBody("application/json", ClientJson.encodeUtf8("events", body));
   }
 
   Request withJson(Object value) {

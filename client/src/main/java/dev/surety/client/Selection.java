@@ -30,7 +30,7 @@ public final class Selection {
     return withParameter("timer_name", pattern);
   }
 
-  /** Only for the actions on what a recovery has withheld. The others name their processor. */
+  /** For timers, and what a recovery has withheld. The other actions name their processor. */
   public Selection withProcessor(@Nullable String processorId) {
     return withParameter("processor", processorId);
   }
@@ -60,13 +60,13 @@ public final class Selection {
     return request;
   }
 
-  Request createListing() {
+  Request createListing(String resource) {
     String stream = parameters.get("stream");
     return withStream(null)
         .addQuery(
             stream == null
-                ? Request.create("GET", "obligations")
-                : Request.createForStream("GET", stream, "obligations"));
+                ? Request.create("GET", resource)
+                : Request.createForStream("GET", stream, resource));
   }
 
   private Selection withParameter(String name, @Nullable Object value) {

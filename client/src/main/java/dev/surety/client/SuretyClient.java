@@ -68,6 +68,31 @@ public final class SuretyClient implements AutoCloseable {
     return batcher.submitEvents(stream, events, null);
   }
 
+  /** Like {@link #appendAndWait(String, List, WaitCondition, Duration)}, for one event. */
+  public WaitResult appendAndWait(
+      String stream, NewEvent event, WaitCondition condition, Duration timeout) {
+    return appendAndWait(stream, List.of(event), condition, timeout);
+  }
+
+  /**
+   * Stores all of {@code events} or none, and then waits up to {@code timeout}, which is at most 60
+   * s. A timeout throws nothing, so check {@link WaitResult#isComplete}.
+   */
+  public WaitResult appendAndWait(
+      String stream, List<NewEvent> events, WaitCondition condition, Duration timeout) {
+    Request request =
+        Request.createAppend(stream, events)
+            .withQuery("wait", condition.name().toLowerCase(Locale.ROOT));
+    // The events take their turn behind pending calls, and the request that waits repeats them.
+    boolean isStored = !batcher.isIdle(stream) && !appendBatch(stream, events).isEmpty();
+    try {
+      return new WaitResult(
+          transport.fetchAfterWait(request.withEvents(stream, request.body().bytes), timeout));
+    } catch (SuretyException e) {
+      throw isStored ? e.asPartialFailure() : e;
+    }
+  }
+
   /** Reads up to {@code limit} records. A negative {@code fromOffset} counts from the end. */
   public RecordPage read(String stream, long fromOffset, int limit) {
     return RecordPage.parsePage(
@@ -104,9 +129,37 @@ public final class SuretyClient implements AutoCloseable {
 
   /** Returns an object with the processor's state keys and values. */
   public JsonNode getProcessorState(String stream, String processorId) {
-    return transport
-        .fetchJson(Request.create("GET", "streams", stream, "processors", processorId, "state"))
-        .path("state");
+    return readProcessorState(stream, processorId, null).state();
+  }
+
+  /** Reads the entry {@code key}, or all if that is null. It can lack the latest events. */
+  public ProcessorSnapshot readProcessorState(
+      String stream, String processorId, @Nullable String key) {
+    return parseSnapshot(transport.fetchJson(createStateRead(stream, processorId, key)));
+  }
+
+  /**
+   * Waits until the state includes the event at {@code minOffset}. Throws with status 412 after
+   * {@code timeout}, which is at most 60 s.
+   */
+  public ProcessorSnapshot readProcessorState(
+      String stream, String processorId, @Nullable String key, long minOffset, Duration timeout) {
+    return parseSnapshot(
+        transport.fetchAfterWait(
+            createStateRead(stream, processorId, key).withQuery("min_offset", minOffset), timeout));
+  }
+
+  /**
+   * Lists pending timers lazily, unsorted. The selection's time range applies to their due times.
+   */
+  public Stream<JsonNode> listTimers(Selection selection) {
+    return Pages.streamItems(transport, selection.createListing("timers"), "timers");
+  }
+
+  /** Like {@link #listTimers}, for the timers that imports have not set. */
+  public Stream<JsonNode> listDiscardedTimers(Selection selection) {
+    return Pages.streamItems(
+        transport, selection.createListing("timers").withQuery("discarded", true), "timers");
   }
 
   public ObligationStatus getObligation(String obligationId) {
@@ -187,6 +240,15 @@ public final class SuretyClient implements AutoCloseable {
       }
       transport.close();
     }
+  }
+
+  private static Request createStateRead(String stream, String processorId, @Nullable String key) {
+    return Request.create("GET", "streams", stream, "processors", processorId, "state")
+        .withQuery("key", key);
+  }
+
+  private static ProcessorSnapshot parseSnapshot(JsonNode json) {
+    return new ProcessorSnapshot(json.path("state"), json.path("next_offset").asLong(-1));
   }
 
   private RecordPage readNextPage(String stream, RecordPage previous, long endOffset) {

@@ -57,7 +57,7 @@ final class Transport implements AutoCloseable {
   private final UploadLimiter uploads = new UploadLimiter();
   private final AtomicBoolean isLookingUp = new AtomicBoolean();
   private final AtomicLong unansweredBytes = new AtomicLong();
-  private volatile boolean closed;
+  private final AtomicBoolean closed;
 
   Transport(
       HttpClient http,
@@ -65,6 +65,17 @@ final class Transport implements AutoCloseable {
       Supplier<String> token,
       Duration requestTimeout,
       Duration retryTimeout) {
+    this(http, nodes, token, requestTimeout, retryTimeout, new AtomicBoolean());
+  }
+
+  private Transport(
+      HttpClient http,
+      NodeDirectory nodes,
+      Supplier<String> token,
+      Duration requestTimeout,
+      Duration retryTimeout,
+      AtomicBoolean closed) {
+    this.closed = closed;
     this.http = http;
     this.nodes = nodes;
     this.token = token;
@@ -74,7 +85,14 @@ final class Transport implements AutoCloseable {
 
   /** Returns a transport on the same connections, with its own limit of requests in flight. */
   Transport withTimeout(Duration timeout) {
-    return new Transport(http, nodes, token, timeout, timeout);
+    return new Transport(http, nodes, token, timeout, timeout, closed);
+  }
+
+  /** Sends a request that a node holds for up to {@code timeout}. It delays no other request. */
+  JsonNode fetchAfterWait(Request request, Duration timeout) {
+    return new Transport(
+            http, nodes, token, requestTimeout.plus(timeout), retryTimeout.plus(timeout), closed)
+        .fetchJson(request.withQuery("timeout", timeout.toMillis() + "ms"));
   }
 
   JsonNode fetchJson(Request request) {
@@ -132,12 +150,12 @@ final class Transport implements AutoCloseable {
   }
 
   boolean isClosed() {
-    return closed;
+    return closed.get();
   }
 
   @Override
   public void close() {
-    closed = true;
+    closed.set(true);
     http.shutdownNow();
   }
 

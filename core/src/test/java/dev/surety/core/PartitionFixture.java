@@ -47,6 +47,7 @@ import dev.surety.protocol.PartitionStatistics;
 import dev.surety.protocol.ProcessorDefinition;
 import dev.surety.protocol.ProviderDefinition;
 import dev.surety.protocol.Sender;
+import dev.surety.protocol.SpanSink;
 import dev.surety.protocol.StartPosition;
 import dev.surety.protocol.StateChange;
 import dev.surety.protocol.StateEntry;
@@ -132,6 +133,9 @@ final class PartitionFixture
   /** The callbacks of the requests to the resolver that wait for {@link #finishResolutions}. */
   final List<Runnable> resolutions = new ArrayList<>();
 
+  /** Takes effect at the next {@link #restart}. */
+  SpanSink spans;
+
   boolean peersReachable = true;
   boolean forwardingFails;
   boolean losesSentResponses;
@@ -144,6 +148,7 @@ final class PartitionFixture
 
   boolean readsEmptyState;
   boolean workerSupportsRerun = true;
+  int workerFeatureVersion;
   int entryCount;
 
   /** Entries that scans of the base store have returned. */
@@ -235,7 +240,8 @@ final class PartitionFixture
             new SplittableRandom(term),
             this,
             this,
-            this);
+            this,
+            spans);
     partition = new Partition(0, new CorruptibleStore(), ports, settings);
     partition.offerConfiguration(configuration);
     if (connectsWorker) {
@@ -611,6 +617,7 @@ final class PartitionFixture
   public WorkerHello getHello() {
     return WorkerHello.newBuilder()
         .setSupportsRerun(workerSupportsRerun)
+        .setFeatureVersion(workerFeatureVersion)
         .addAllProcessors(configuration.getProcessorsList())
         .build();
   }

@@ -128,7 +128,8 @@ final class TestCluster implements AutoCloseable {
             parsed.api(),
             Objects.requireNonNullElse(connectors, parsed.connectors()),
             parsed.eventLoopCount(),
-            parsed.storageMemoryBytes());
+            parsed.storageMemoryBytes(),
+            parsed.tracing());
     nodes.put(
         id,
         Node.start(

@@ -66,6 +66,10 @@ public final class InputValidator {
   public static void validateAttributes(Map<String, String> attributes) {
     long byteCount = 0;
     for (Map.Entry<String, String> attribute : attributes.entrySet()) {
+      if (attribute.getKey().equals(Traceparent.NAME)
+          || attribute.getKey().equals(Traceparent.STATE_NAME)) {
+        continue; // A proxy or a node can add these. The parser has bounded them.
+      }
       byteCount += countUtf8Bytes("attribute name", attribute.getKey());
       byteCount += countUtf8Bytes("attribute value", attribute.getValue());
     }

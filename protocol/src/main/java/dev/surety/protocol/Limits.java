@@ -5,7 +5,7 @@ public final class Limits {
   /** An event's data, an obligation's payload, a timer's data, or one state value. */
   public static final int MAX_DATA_BYTES = 1 << 20;
 
-  /** All of an event's attributes together. */
+  /** All of an event's attributes together, apart from its trace context. */
   public static final int MAX_ATTRIBUTE_BYTES = 16 << 10;
 
   public static final int MAX_BATCH_EVENT_COUNT = 10_000;

@@ -27,6 +27,8 @@ public enum Rule {
   RETENTION(3),
   /** A large payload is stored apart from its record. */
   SEPARATE_PAYLOADS(2),
+  /** Timers, outcomes and notes inherit their source's trace context. */
+  TRACE_CONTEXTS(3),
 
   // Processors.
 
@@ -41,6 +43,8 @@ public enum Rule {
   DECLARED_STATE_CHANGES(3),
   /** A failure has an id and a reason, and a decision about a rebuild must name the id. */
   FAILURE_IDS(3),
+  /** The timers of an imported event are set, or else listed as discarded. */
+  IMPORTED_TIMERS(3),
   /** A record of undeclared events says how many were imported. */
   IMPORTED_EVENT_COUNTS(2),
   /** A parked event is retried unless it endangers its worker, and keeps the time of its park. */
@@ -76,6 +80,8 @@ public enum Rule {
   REST_PROVIDERS(3),
   /** A provider stores success and lookup_retention. */
   REPLY_DECLARATIONS(3),
+  /** An obligation, its outcome and its notes name the source event. */
+  SOURCE_EVENTS(3),
   /** An unconfirmed send that a lookup does not find is repeated within its key window. */
   UNCONFIRMED_RESENDS(3),
   /** A pending reply restarts the watch of a doubt also after a clock has stepped back. */

@@ -22,7 +22,9 @@ final class RuntimeEvents {
             data.path("provider").asText(),
             data.path("target").asText(),
             data.path("tag").asText(),
-            data.path("operation").asText());
+            data.path("operation").asText(),
+            Optional.ofNullable(data.get("source_offset")).map(JsonNode::asLong),
+            Optional.ofNullable(data.path("source_event_id").textValue()));
     String outcome = data.path("outcome").asText();
     String reason = data.path("reason").asText();
     String message = data.path("message").asText();

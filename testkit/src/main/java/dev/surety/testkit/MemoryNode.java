@@ -20,6 +20,7 @@ import dev.surety.protocol.PartitionRequest;
 import dev.surety.protocol.PartitionResponse;
 import dev.surety.protocol.RecordFailure;
 import dev.surety.protocol.Sender;
+import dev.surety.protocol.WaitResponse;
 import dev.surety.protocol.WorkerHello;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -100,6 +101,14 @@ final class MemoryNode implements LeaderLog, PeerGateway {
       throw new IllegalArgumentException(response.getError().getMessage());
     }
     return response;
+  }
+
+  /** Returns the default response unless the wait is answered without a passing of time. */
+  WaitResponse sendWait(PartitionRequest request) {
+    List<PartitionResponse> responses = new ArrayList<>();
+    partition.handleRequest(request, responses::add);
+    advanceTime(Duration.ZERO);
+    return responses.isEmpty() ? WaitResponse.getDefaultInstance() : responses.getFirst().getWait();
   }
 
   @Override

@@ -36,6 +36,7 @@ import dev.surety.sdk.Outcome;
 import dev.surety.sdk.Processor;
 import dev.surety.sdk.SettledObligation;
 import dev.surety.sdk.StateKey;
+import dev.surety.sdk.Timer;
 import dev.surety.sdk.connector.Contract;
 import dev.surety.worker.host.HostEvent;
 import dev.surety.worker.host.HostRunner;
@@ -154,18 +155,62 @@ public final class ProcessorTestKit {
     return appendJson(stream, id, type, Json.encodeData("data", data));
   }
 
-  long appendJson(String stream, String id, String type, byte[] json) {
-    DataDepth.checkDepth(json);
-    AppendRequest request =
+  /**
+   * Imports an event that happened at {@code time}, and returns its offset. It builds state, and
+   * with {@code keepTimers} sets the timers that are not due yet.
+   */
+  public long importEvent(
+      String stream, String type, Object data, Instant time, boolean keepTimers) {
+    var event =
+        createEvent(createEventId(), type, Json.encodeData("data", data))
+            .putAttributes("time", time.toString());
+    return sendAppend(
+        stream,
         AppendRequest.newBuilder()
-            .addEvents(
-                dev.surety.protocol.Event.newBuilder()
-                    .setId(id)
-                    .setType(type)
-                    .setData(ByteString.copyFrom(json)))
-            .build();
+            .addEvents(event)
+            .setImported(true)
+            .setKeepsTimers(keepTimers)
+            .build());
+  }
+
+  /** Returns the pending timers of a stream, in the order of their due times. */
+  public List<Timer> getTimers(String stream) {
+    return StreamQueries.listTimers(node, stream);
+  }
+
+  /**
+   * Returns the outcomes that an append with {@code wait=settled} would: those that the event at
+   * {@code offset} has caused, except through timers. It is empty until all of them are recorded.
+   */
+  public Optional<List<Outcome>> findSettledOutcomes(String stream, long offset) {
+    return StreamQueries.findSettledOffsets(node, stream, offset)
+        .map(
+            offsets ->
+                getOutcomes(stream).stream()
+                    .filter(
+                        outcome ->
+                            offsets.contains(
+                                ObligationId.parse(outcome.obligation().id()).offset()))
+                    .toList());
+  }
+
+  long appendJson(String stream, String id, String type, byte[] json) {
+    return sendAppend(
+        stream, AppendRequest.newBuilder().addEvents(createEvent(id, type, json)).build());
+  }
+
+  private static dev.surety.protocol.Event.Builder createEvent(
+      String id, String type, byte[] json) {
+    DataDepth.checkDepth(json);
+    return dev.surety.protocol.Event.newBuilder()
+        .setId(id)
+        .setType(type)
+        .setData(ByteString.copyFrom(json));
+  }
+
+  private long sendAppend(String stream, AppendRequest request) {
     InputValidator.validateAppend(stream, request);
-    usedIds.add(id);
+    usedIds.add(request.getEvents(0).getId());
     long offset =
         node.sendRequest(createRequest(stream).setAppend(request)).getAppend().getOffsets(0);
     checkFailures();

@@ -7,6 +7,7 @@ import dev.surety.worker.host.LoadedProcessor;
 import dev.surety.worker.host.StateCache;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
@@ -29,6 +30,7 @@ public final class Worker implements AutoCloseable {
   private final String id;
   private final long idleTimeoutMs;
   private final Duration drainTimeout;
+  private final List<Runnable> closeActions = new ArrayList<>();
   private volatile boolean closed;
 
   private Worker(
@@ -43,8 +45,11 @@ public final class Worker implements AutoCloseable {
     idleTimeoutMs = options.idleTimeout().toMillis();
     drainTimeout = options.eventTimeout().plus(DRAIN_MARGIN);
     id = "worker-" + Long.toHexString(ThreadLocalRandom.current().nextLong());
-    var runner =
-        new HostRunner(options.applyFieldOptions(processors), cache, MAX_UNCACHED_STATE_BYTES);
+    List<LoadedProcessor> loaded = options.applyFieldOptions(processors);
+    if (options.otlpEndpoint() != null) {
+      loaded = TracedProcessor.traceProcessors(loaded, options.otlpEndpoint(), id, closeActions);
+    }
+    var runner = new HostRunner(loaded, cache, MAX_UNCACHED_STATE_BYTES);
     executor = new DeliveryExecutor(runner, options.eventTimeout(), onFatalError);
     connections =
         new NodeConnections(
@@ -102,6 +107,7 @@ public final class Worker implements AutoCloseable {
     } finally {
       closed = true;
       executor.close();
+      closeActions.forEach(Runnable::run);
     }
   }
 

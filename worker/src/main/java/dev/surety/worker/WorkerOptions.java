@@ -1,5 +1,6 @@
 package dev.surety.worker;
 
+import dev.surety.protocol.OtlpEndpoints;
 import dev.surety.worker.fields.FieldOption;
 import dev.surety.worker.host.LoadedProcessor;
 import java.net.InetSocketAddress;
@@ -24,6 +25,7 @@ public record WorkerOptions(
     Duration idleTimeout,
     long memoryBudgetBytes,
     @Nullable InetSocketAddress healthAddress,
+    @Nullable URI otlpEndpoint,
     Map<String, List<String>> fieldOptions) {
   static final String USAGE =
       """
@@ -40,6 +42,7 @@ public record WorkerOptions(
         --memory-budget SIZE   Bounds the cached state of all hosts. Default: 256MiB.
         --health-listen HOST:PORT
                                Serves /health/live and /health/ready. Default: no port.
+        --otlp-endpoint URL    Exports a span for each traced event to this OpenTelemetry collector.
         --removed-fields PROCESSOR:KEY:PATH
                                Drops a stored state field that the code lacks. Repeatable.
         --stable-identity PROCESSOR:KEY:PATH
@@ -56,7 +59,8 @@ public record WorkerOptions(
           "--event-timeout",
           "--idle-timeout",
           "--memory-budget",
-          "--health-listen");
+          "--health-listen",
+          "--otlp-endpoint");
   private static final List<String> REPEATABLE_NAMES =
       List.of(FieldOption.REMOVED_FIELDS, FieldOption.STABLE_IDENTITY);
   private static final Pattern QUANTITY = Pattern.compile("(\\d{1,9}) ?([A-Za-z]+)");
@@ -78,6 +82,7 @@ public record WorkerOptions(
     if (caFile != null && !nodeUrls.stream().allMatch(Credentials::usesTls)) {
       throw new IllegalArgumentException("--nodes: expected only https URLs with --ca-file");
     }
+    String endpoint = values.get("--otlp-endpoint");
     return new WorkerOptions(
         nodeUrls,
         Path.of(getRequired(values, "--token-file")),
@@ -87,6 +92,7 @@ public record WorkerOptions(
         Duration.ofMillis(parseQuantity(values, "--idle-timeout", "5m", TIME_UNITS)),
         parseQuantity(values, "--memory-budget", "256MiB", SIZE_UNITS),
         parseHealthAddress(values.get("--health-listen")),
+        endpoint == null ? null : OtlpEndpoints.parseEndpoint(endpoint),
         repeatedValues);
   }
 

@@ -1,28 +1,24 @@
 package dev.surety.cli.operator;
 
-import static dev.surety.protocol.TerminalText.neutralizeText;
+import static dev.surety.cli.operator.Output.createColumn;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.surety.client.NewEvent;
+import dev.surety.client.ObligationStatus;
 import dev.surety.client.SuretyClient;
-import dev.surety.client.SuretyException;
-import dev.surety.protocol.InputValidator;
+import dev.surety.client.WaitCondition;
+import dev.surety.client.WaitResult;
+import dev.surety.protocol.TerminalText;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.IntSummaryStatistics;
 import java.util.List;
-import java.util.LongSummaryStatistics;
-import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Option;
 
-/** Checks a whole file of events, and then appends it in batches. */
+/** Appends a file of events, and can wait for their results. */
 @Command(
     name = "append",
     description = {
@@ -30,131 +26,86 @@ import picocli.CommandLine.Parameters;
       "Each event has id, type and data. The whole input is checked before any event is sent."
           + " Running the command again stores nothing twice."
     })
-public class AppendCommand implements Callable<Integer> {
-  private record Batch(List<NewEvent> events, IntSummaryStatistics lines) {}
+public final class AppendCommand extends EventFileCommand {
+  private static final int MAX_PRINTED_COUNT = 1000;
 
-  private static final int BATCH_EVENT_COUNT = 2000;
-  private static final int BATCH_BYTES = 2 << 20;
+  @Option(
+      names = "--wait",
+      paramLabel = "CONDITION",
+      description =
+          "processed, or settled, which prints the outcomes. Exits with 1 after a timeout.")
+  private @Nullable WaitCondition condition;
 
-  @Mixin private Connection connection;
+  private final List<JsonNode> outcomes = new ArrayList<>();
+  private long outcomeCount;
 
-  @Parameters(index = "0", paramLabel = "STREAM", converter = Converters.TextConverter.class)
-  private String stream;
-
-  @Parameters(
-      index = "1",
-      paramLabel = "FILE",
-      defaultValue = "-",
-      description = "Default: standard input.")
-  private Path input;
-
-  private final LongSummaryStatistics offsets = new LongSummaryStatistics();
+  /** Of the last batch that has waited. No batch waits after an incomplete one. */
+  private @Nullable WaitResult lastResult;
 
   @Override
-  public Integer call() throws IOException {
-    InputValidator.validateName("stream", stream);
-    connection.runCommand(this::appendInput);
-    return 0;
-  }
-
   CompletableFuture<List<Long>> sendBatch(
       SuretyClient client, String streamName, List<NewEvent> events) {
-    return client.appendBatchAsync(streamName, events);
+    WaitCondition awaited = condition;
+    if (awaited == null || (lastResult != null && !lastResult.isComplete())) {
+      return client.appendBatchAsync(streamName, events);
+    }
+    return CompletableFuture.supplyAsync(
+        () -> {
+          WaitResult result = client.appendAndWait(streamName, events, awaited, waitTimeout);
+          lastResult = result;
+          outcomeCount += result.outcomeCount();
+          result.outcomes().stream()
+              .limit(MAX_PRINTED_COUNT - outcomes.size())
+              .map(ObligationStatus::json)
+              .toList()
+              .forEach(outcomes::add);
+          return result.offsets();
+        },
+        Thread::startVirtualThread);
   }
 
-  private void appendInput(SuretyClient client, Output output) throws IOException {
-    boolean standardInput = input.toString().equals("-");
-    if (!standardInput && (!Files.isReadable(input) || Files.isDirectory(input))) {
-      throw new IOException(input + ": expected a readable file");
-    }
-    if (!standardInput && Files.isRegularFile(input)) {
-      appendFile(client, output, input, input.toString());
-      return;
-    }
-    // The input is read twice, which a pipe does not allow.
-    Path copy = Files.createTempFile("surety-append-", ".json");
-    copy.toFile().deleteOnExit();
-    try (InputStream source = standardInput ? System.in : Files.newInputStream(input);
-        OutputStream target = Files.newOutputStream(copy)) {
-      source.transferTo(target);
-    }
-    appendFile(client, output, copy, standardInput ? "standard input" : input.toString());
-  }
-
-  private void appendFile(SuretyClient client, Output output, Path path, String name)
+  @Override
+  void printSummary(
+      SuretyClient client, String streamName, Output output, ObjectNode summary, String text)
       throws IOException {
-    var progress = new ProgressReporter(output);
-    long eventCount = checkFile(progress, path, name);
-    try (var file = new EventFile(path, name)) {
-      for (Batch next = readBatch(file); !next.events.isEmpty(); ) {
-        Batch batch = next;
-        CompletableFuture<List<Long>> result = sendBatch(client, stream, batch.events);
-        // The next batch is read meanwhile, but not sent: it must not be stored if this one fails.
-        next = readBatch(file);
-        waitForBatch(name, batch, result);
-        progress.reportProgress("Appended " + offsets.getCount() + " of " + eventCount + " events");
-      }
+    WaitResult result = lastResult;
+    if (result != null) {
+      summary.put("wait_status", result.status());
     }
-    output.printLine(
-        (output.isJson()
-                ? "{\"event_count\":%d,\"first_offset\":%d,\"last_offset\":%d}"
-                : "Stored "
-                    + (eventCount == 1 ? "%d event at offset %d" : "%d events at offsets %d to %d"))
-            .formatted(offsets.getCount(), offsets.getMin(), offsets.getMax()));
-  }
-
-  private long checkFile(ProgressReporter progress, Path path, String name) throws IOException {
-    long eventCount = 0;
-    var ids = new RepeatedIds();
-    try (var file = new EventFile(path, name)) {
-      for (var entry = file.readEntry(); entry != null; entry = file.readEntry()) {
-        ids.addEvent(file.validateEntry(stream, entry));
-        eventCount++;
-        progress.reportProgress("Checked " + eventCount + " events");
-      }
+    if (condition == WaitCondition.SETTLED) {
+      summary.put("outcome_count", outcomeCount).putArray("outcomes").addAll(outcomes);
     }
-    if (eventCount == 0) {
-      throw new IOException(name + ": expected at least one event, actual none");
+    output.printResult(
+        summary,
+        () -> {
+          output.printLine(text);
+          output.printSection(
+              outcomes,
+              List.of(
+                  createColumn("OBLIGATION", "obligation_id"),
+                  createColumn("SOURCE EVENT", "source_event_id"),
+                  createColumn("PROVIDER", "provider"),
+                  createColumn("TARGET", "target"),
+                  createColumn("OUTCOME", "outcome"),
+                  createColumn("REASON", "reason")));
+        });
+    if (outcomes.size() < outcomeCount) {
+      output.printNotice(
+          "%d of %d outcomes are shown. `surety outcomes` lists all."
+              .formatted(outcomes.size(), outcomeCount));
     }
-    try (var file = new EventFile(path, name)) {
-      ids.checkRepeats(file, stream);
-    }
-    return eventCount;
-  }
-
-  private static Batch readBatch(EventFile file) throws IOException {
-    var batch = new Batch(new ArrayList<>(), new IntSummaryStatistics());
-    long byteCount = 0;
-    while (batch.events.size() < BATCH_EVENT_COUNT && byteCount < BATCH_BYTES) {
-      EventFile.Entry entry = file.readEntry();
-      if (entry == null) {
-        break;
-      }
-      batch.events.add(entry.toEvent());
-      batch.lines.accept(entry.line);
-      byteCount += entry.json.length;
-    }
-    return batch;
-  }
-
-  private void waitForBatch(String name, Batch batch, CompletableFuture<List<Long>> result)
-      throws IOException {
-    try {
-      result.join().forEach(offsets::accept);
-    } catch (CompletionException e) {
-      if (!(e.getCause() instanceof SuretyException failure)) {
-        throw e;
-      }
+    if (result != null && !result.isComplete()) {
+      String cause =
+          result
+              .json()
+              .path("wait_detail")
+              .asText(
+                  "pending processors: %s, open obligations: %d"
+                      .formatted(result.pendingProcessors(), result.openObligationCount()));
       throw new IOException(
-          neutralizeText(
-              "%s, lines %d to %d: %s. Events stored before these: %d. Running the command again stores nothing twice"
-                  .formatted(
-                      name,
-                      batch.lines.getMin(),
-                      batch.lines.getMax(),
-                      Connection.describeFailure(failure),
-                      offsets.getCount())),
-          e);
+          TerminalText.neutralizeText(
+              "The events are stored, but the wait has ended as %s (%s). Running the command again waits again"
+                  .formatted(result.status(), cause)));
     }
   }
 }

@@ -23,6 +23,14 @@ final class BulkRunner {
           Output.createColumn("OBLIGATION", "obligation_id"),
           Output.createColumn("REFUSAL", "refusal"));
 
+  static final List<Column<JsonNode>> TIMER_COLUMNS =
+      List.of(
+          Output.createColumn("STREAM", "stream"),
+          Output.createColumn("PROCESSOR", "processor"),
+          Output.createColumn("TIMER", "name"),
+          Output.createColumn("DUE", "due_at"),
+          Output.createColumn("REFUSAL", "refusal"));
+
   private static final int MAX_BUFFERED_ROW_COUNT = 1000;
 
   private BulkRunner() {}

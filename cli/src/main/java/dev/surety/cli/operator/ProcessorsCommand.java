@@ -8,6 +8,7 @@ import dev.surety.cli.operator.Output.Column;
 import dev.surety.client.AdminClient;
 import dev.surety.client.Selection;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -113,10 +114,37 @@ public final class ProcessorsCommand {
   }
 
   @Command(name = "state", description = "Print one processor's state in one stream, as JSON.")
-  void showState(@Mixin Connection connection, @Mixin Host host) throws IOException {
+  void showState(
+      @Mixin Connection connection,
+      @Mixin Host host,
+      @Option(
+              names = "--key",
+              paramLabel = "NAME",
+              converter = Converters.TextConverter.class,
+              description = "Only this entry.")
+          @Nullable String key,
+      @Option(
+              names = "--min-offset",
+              paramLabel = "OFFSET",
+              description = "Wait until the state includes this event.")
+          @Nullable Long minOffset,
+      @Option(
+              names = "--wait-timeout",
+              paramLabel = "DURATION",
+              defaultValue = "10s",
+              converter = Converters.DurationConverter.class,
+              description = "Up to 60s. Default: ${DEFAULT-VALUE}.")
+          Duration waitTimeout)
+      throws IOException {
     connection.runQuery(
         (client, output) ->
-            output.printLine(client.getProcessorState(host.stream, host.processorId).toString()));
+            output.printLine(
+                (minOffset == null
+                        ? client.readProcessorState(host.stream, host.processorId, key)
+                        : client.readProcessorState(
+                            host.stream, host.processorId, key, minOffset, waitTimeout))
+                    .state()
+                    .toString()));
   }
 
   @Command(name = "failures", description = "List the events that fail, parked or not yet.")

@@ -1,13 +1,10 @@
 package dev.surety.cli.operator;
 
-import static dev.surety.cli.operator.Output.createColumn;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.surety.cli.operator.Converters.TextConverter;
 import dev.surety.client.AdminClient;
 import dev.surety.client.Selection;
 import java.io.IOException;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -78,12 +75,7 @@ public final class RecoveryCommand {
     BulkRunner.runAction(
         connection,
         options.dryRun,
-        List.of(
-            createColumn("STREAM", "stream"),
-            createColumn("PROCESSOR", "processor"),
-            createColumn("TIMER", "name"),
-            createColumn("DUE", "due_at"),
-            createColumn("REFUSAL", "refusal")),
+        BulkRunner.TIMER_COLUMNS,
         (admin, onItem) -> admin.confirmTimers(selection, options.dryRun, comment, onItem));
   }
 }

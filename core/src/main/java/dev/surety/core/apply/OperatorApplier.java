@@ -62,6 +62,7 @@ final class OperatorApplier {
       case SKIP -> releaseParkedEvent(request.getSkip(), true);
       case DISMISS_OFFSET -> dismissObligation(request.getDismissOffset());
       case CONFIRM_TIMER -> confirmTimer(request.getConfirmTimer());
+      case RESTORE_TIMER -> restoreTimer(request.getRestoreTimer());
       case ACTION_NOT_SET -> createRejection(ErrorCode.ERROR_CODE_INVALID, "action: is required");
     };
   }
@@ -206,6 +207,17 @@ final class OperatorApplier {
     return CommandResult.APPLIED;
   }
 
+  private CommandResult restoreTimer(TimerReference timer) {
+    if (!TimerApplier.restoreTimer(stream, timer)) {
+      return rejectAsConflict("The timer was replaced or restored, or its processor is behind");
+    }
+    appendAction(
+        createAction("restore_timer")
+            .setProcessorId(timer.getProcessorId())
+            .setTimerName(timer.getName()));
+    return CommandResult.APPLIED;
+  }
+
   /** Without keys, a lookup ends the doubt at the lapse that a denial has to wait for. */
   private boolean confirmsAbsence(OpenObligation obligation, Outcome finding) {
     List<Evidence> evidence = obligation.getHistory().getEvidenceList();
@@ -278,6 +290,7 @@ final class OperatorApplier {
                 new DerivedIds(stream, keyScope, offset, record).deriveIdempotencyKey(0))
             .setProcessorId(original.getProcessorId())
             .setSourceOffset(original.getSourceOffset())
+            .setSourceEventId(original.getSourceEventId())
             .setResubmittedFromOffset(offset);
     if (original.hasProcessorVersion()) {
       copy.setProcessorVersion(original.getProcessorVersion());

@@ -150,6 +150,7 @@ final class DeliveryReader {
         .setOffset(offset)
         .setTimeMs(RecordEvents.getTimeMs(record))
         .setImported(record.getImported() || ReplacedOutcomes.isReplaced(state, keys, record))
+        .setKeepsTimers(record.getKeepsTimers())
         .setEvent(RecordEvents.toEvent(keys.getStream(), offset, record));
   }
 

@@ -4,6 +4,7 @@ import dev.surety.core.leader.LeaderContext;
 import dev.surety.core.processor.Build;
 import dev.surety.core.state.PartitionState;
 import dev.surety.core.state.StreamKeys;
+import dev.surety.core.trace.DeliverySpans;
 import dev.surety.protocol.Checkpoint;
 import dev.surety.protocol.Command;
 import dev.surety.protocol.Delivery;
@@ -108,6 +109,8 @@ final class HostSteps {
       builder.setMigrateFromStateVersion(checkpoint.getStateVersion());
     }
     host.stateNeeded = false;
+    DeliverySpans spans =
+        DeliverySpans.startSpans(context.ports(), state, keys, checkpoint, builder);
     Delivery delivery = finishDelivery(builder, host, checkpoint, slot);
     slot.addDelivery(delivery);
     deliveries.addDelivery(
@@ -118,6 +121,7 @@ final class HostSteps {
             commands.createCondition(checkpoint),
             delivery,
             range,
+            spans,
             context.getMonotonicNs()));
     return delivery.getSerializedSize() / BYTES_PER_RECORD
         + (load == null ? 0 : checkpoint.getSpilledEntryCount())

@@ -1,5 +1,6 @@
 package dev.surety.core.dispatch;
 
+import dev.surety.core.trace.DeliverySpans;
 import dev.surety.protocol.CheckpointCondition;
 import dev.surety.protocol.Delivery;
 import dev.surety.protocol.DeliveryResult;
@@ -7,6 +8,7 @@ import dev.surety.protocol.EventOutput;
 import dev.surety.protocol.InputValidator;
 import dev.surety.protocol.InvalidInputException;
 import dev.surety.protocol.Limits;
+import dev.surety.protocol.WorkerProtocol;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +36,13 @@ final class PendingDelivery {
   /** How many deliveries the window of {@link #credit} had once this one was added. */
   int windowCount;
 
+  /** Null unless the delivery has a traced event. */
+  final @Nullable DeliverySpans spans;
+
   private final long[] eventOffsets;
+
+  /** The worker is of release 0.3.0, and omits timers that an import has to keep. */
+  private final boolean losesTimers;
 
   PendingDelivery(
       Host host,
@@ -42,7 +50,9 @@ final class PendingDelivery {
       CheckpointCondition condition,
       Delivery delivery,
       DeliveryReader.Range range,
+      @Nullable DeliverySpans spans,
       long sentNs) {
+    this.spans = spans;
     this.host = host;
     this.slot = slot;
     this.condition = condition;
@@ -54,6 +64,13 @@ final class PendingDelivery {
     stateIncluded = delivery.getStateIncluded();
     rebuilding = condition.getCursor() < delivery.getRebuildUntilOffset();
     level = host.suspects.getLevel(condition.getCursor());
+    losesTimers =
+        slot.worker.getHello().getFeatureVersion() < WorkerProtocol.FEATURE_VERSION
+            && delivery.getEventsList().stream()
+                .anyMatch(
+                    event ->
+                        event.getKeepsTimers()
+                            && event.getOffset() >= delivery.getRebuildUntilOffset());
     eventOffsets = new long[delivery.getEventsCount()];
     Arrays.setAll(eventOffsets, index -> delivery.getEvents(index).getOffset());
   }
@@ -89,6 +106,9 @@ final class PendingDelivery {
     int maxCount = eventOffsets.length - (result.getError().isEmpty() ? 0 : 1);
     if (processedCount < 0 || processedCount > maxCount) {
       return "processed_count: expected 0 to " + maxCount + ", actual " + processedCount;
+    }
+    if (losesTimers && processedCount > 0) {
+      return "keep_timers: a worker of release 0.3.0 omits the timers of imported events. Upgrade the workers";
     }
     if (!result.getSizeError().isEmpty()) {
       return result.getSizeError();

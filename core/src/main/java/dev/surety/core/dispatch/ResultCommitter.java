@@ -39,6 +39,10 @@ final class ResultCommitter {
     if (host.queue.workers.hasRollout()) {
       commit.setEventCount(result.getProcessedCount());
     }
+    if (delivery.spans != null) {
+      delivery.spans.exportSpans(result);
+      commit.setSpanSeed(delivery.spans.getSeed());
+    }
     merger.prepareCommit(host.id.stream(), commit, () -> submitCommit(delivery, result, commit));
   }
 
@@ -95,6 +99,9 @@ final class ResultCommitter {
   }
 
   private void submitFailure(PendingDelivery delivery, DeliveryResult result) {
+    if (delivery.spans != null) {
+      delivery.spans.exportSpans(result);
+    }
     submitFailure(delivery, result, delivery.condition, delivery.getCursorAfter(0));
   }
 

@@ -1,14 +1,17 @@
 package dev.surety.core.leader;
 
 import dev.surety.core.restore.RestorePolicy;
+import dev.surety.core.state.CommandResult;
 import dev.surety.core.state.PartitionState;
 import dev.surety.core.state.StreamKeys;
 import dev.surety.core.state.Table;
 import dev.surety.core.store.BufferedStore;
 import dev.surety.core.store.Key;
+import dev.surety.core.trace.TimerSpans;
 import dev.surety.protocol.Command;
 import dev.surety.protocol.FireTimer;
 import dev.surety.protocol.OffsetValue;
+import dev.surety.protocol.PendingTimer;
 import dev.surety.protocol.Rule;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -164,7 +167,8 @@ public final class TimerRunner {
   private void fireTimer(Key dueKey, Round round) {
     Key timerKey = getTimerKey(dueKey);
     String stream = StreamKeys.parseStream(timerKey);
-    if (round.addTimer(stream, context.state().getTimer(timerKey).getSerializedSize())
+    PendingTimer timer = context.state().getTimer(timerKey);
+    if (round.addTimer(stream, timer.getSerializedSize())
         && backlogStreams.size() < MAX_BACKLOG_STREAM_COUNT) {
       backlogStreams.add(stream);
     }
@@ -176,7 +180,13 @@ public final class TimerRunner {
     context
         .batcher()
         .submit(
-            Command.newBuilder().setStream(stream).setFireTimer(fire), result -> inFlightCount--);
+            Command.newBuilder().setStream(stream).setFireTimer(fire),
+            result -> {
+              inFlightCount--;
+              if (timer.hasTrace() && result instanceof CommandResult.Applied) {
+                TimerSpans.exportSpan(context.ports(), stream, fire.build(), timer);
+              }
+            });
   }
 
   /**

@@ -17,6 +17,9 @@ public final class NodeMemory {
   /** Requests on their way to a leader, and the ones that other nodes forwarded here. */
   public final ResourceBudget routedRequests;
 
+  /** Requests that wait for their events, on the node that answers them and on the leader. */
+  public final ResourceBudget waits;
+
   /** Pages that are being read, which are then counted in {@link #pages}. */
   public final ResourceBudget reads;
 
@@ -73,9 +76,10 @@ public final class NodeMemory {
     poolBytes = MemoryPool.REQUESTS.getBytes(heapBytes);
     maxAppendBytes = poolBytes / 8;
     maxPeerBufferBytes = poolBytes / 2;
-    var pool = ResourceBudget.createPool(poolBytes, poolBytes / 8 * 3, poolBytes);
+    var pool = ResourceBudget.createPool(poolBytes, poolBytes / 8 * 3, poolBytes, poolBytes / 2);
     requestBodies = addStage(MemoryPool.REQUESTS, "request_bodies", pool.get(0));
     routedRequests = addStage(MemoryPool.REQUESTS, "routed_requests", pool.get(1));
+    waits = addStage(MemoryPool.REQUESTS, "waits", pool.get(2));
 
     poolBytes = MemoryPool.RESPONSES.getBytes(heapBytes);
     pool = ResourceBudget.createPool(poolBytes, poolBytes / 3, poolBytes, poolBytes);

@@ -14,6 +14,7 @@ public final class PartitionMemory {
   public final ResourceBudget deliveries;
   public final ResourceBudget extraLanes;
   public final ResourceBudget stateLoads;
+  public final ResourceBudget waits;
   private final long totalBufferBytes;
   private volatile int bufferBytes = MAX_BUFFER_BYTES;
 
@@ -29,6 +30,7 @@ public final class PartitionMemory {
     deliveries = node.deliveries;
     extraLanes = node.lanes;
     stateLoads = node.stateLoads;
+    waits = node.waits;
   }
 
   public static PartitionMemory createUnlimited() {

@@ -2,6 +2,7 @@ package dev.surety.core.obligation;
 
 import dev.surety.core.effect.EffectRules;
 import dev.surety.core.effect.Reservations;
+import dev.surety.core.record.TraceContexts;
 import dev.surety.core.replay.ForgottenAttempts;
 import dev.surety.core.replay.ForgottenRecords;
 import dev.surety.core.replay.RestoredDoubts;
@@ -167,6 +168,12 @@ public final class ObligationWriter {
         stream.state.isApplying(Rule.WITHHELD_WORK)
             ? stream.createDescendant(record)
             : ForgottenRecords.createSettledRecord(stream, record, obligation, outcome);
+    if (stream.state.isApplying(Rule.SOURCE_EVENTS)) {
+      settled
+          .setSourceOffset(recorded.getSourceOffset())
+          .setSourceEventId(recorded.getSourceEventId());
+    }
+    inheritTrace(stream, settledRecord, recorded);
     if (obligation.getWithheld()) {
       settledRecord.setWithheldDepth(record.getWithheldDepth() + 1);
     }
@@ -191,6 +198,13 @@ public final class ObligationWriter {
       EffectLatency.recordLatency(stream, obligation);
     }
     stream.observer.onObligationSettled(stream.keys.getStream(), offset, obligation);
+  }
+
+  static StreamRecord.Builder inheritTrace(
+      StreamWriter stream, StreamRecord.Builder record, ObligationRecorded recorded) {
+    return !recorded.getTraceparent().isEmpty() && stream.state.isApplying(Rule.TRACE_CONTEXTS)
+        ? record.setTrace(TraceContexts.getContext(recorded))
+        : record;
   }
 
   /** The time can step back between a withdrawal at the deadline and the proof of its outcome. */

@@ -232,6 +232,8 @@ public final class OutcomeResolutions {
         .setProvider(settled.getProvider())
         .setTarget(settled.getTarget())
         .setTag(settled.getTag())
+        .setSourceOffset(recorded.getSourceOffset())
+        .setSourceEventId(recorded.getSourceEventId())
         .setOperation(settled.getOperation())
         .setRecordedRecoveryCount(stream.state.getConfiguration().getRecoveryCount());
     if (recorded.hasResubmittedAsOffset()) {
@@ -239,7 +241,10 @@ public final class OutcomeResolutions {
     }
     // A lost history may have followed up the same obligation, so the note descends from it.
     return stream.appendRecord(
-        stream.createRecord(obligation.getRecoveryCount()).setObligationNote(note).build());
+        ObligationWriter.inheritTrace(
+                stream, stream.createRecord(obligation.getRecoveryCount()), recorded)
+            .setObligationNote(note)
+            .build());
   }
 
   private static NoteKind classifyNote(Outcome known, Outcome finding) {

@@ -18,6 +18,7 @@ import dev.surety.core.reconcile.EvidenceOutbox;
 import dev.surety.core.reconcile.Reconciler;
 import dev.surety.core.retention.TrimRunner;
 import dev.surety.core.state.StateObserver;
+import dev.surety.core.trace.ObligationSpans;
 import dev.surety.protocol.OpenObligation;
 import dev.surety.protocol.ResourceBudget;
 
@@ -37,6 +38,7 @@ final class PartitionLeader implements StateObserver {
   private final BackfillRunner backfill;
   private final PurgeRunner purge;
   private final TrimRunner trims;
+  private final ObligationSpans spans;
   private final UnconfirmedTimers unconfirmedTimers;
 
   /** The lowest difference between wall and monotonic time since the last step forward. */
@@ -56,6 +58,7 @@ final class PartitionLeader implements StateObserver {
     timers = new TimerRunner(context);
     backfill = new BackfillRunner(context);
     purge = new PurgeRunner(context);
+    spans = new ObligationSpans(context.ports(), context.state());
   }
 
   /** Returns the monotonic time at which there is more to do. */
@@ -63,6 +66,7 @@ final class PartitionLeader implements StateObserver {
     long nowNs = context.getMonotonicNs();
     long nowMs = context.getWallMs();
     followClockStep(nowMs - NANOSECONDS.toMillis(nowNs));
+    spans.exportSettledSpans();
     context.wakes().runDue(nowNs);
     context.barrier().runPending();
     purge.advancePurge();
@@ -138,6 +142,7 @@ final class PartitionLeader implements StateObserver {
   @Override
   public void onObligationSettled(String stream, long offset, OpenObligation obligation) {
     appends.recordOutcome(stream, obligation);
+    spans.markSettled(stream, offset);
     if (keepsMark()) {
       reconciler.getFinder().markSettled(stream, obligation);
     }

@@ -37,6 +37,23 @@ public record ProviderCall(
     boolean checksPayloadFields,
     long leaseEndNs,
     BooleanSupplier tryStartPermit) {
+  public ProviderCall withObligation(ObligationRecorded newObligation) {
+    return new ProviderCall(
+        kind,
+        provider,
+        credentialFingerprint,
+        id,
+        newObligation,
+        recordedAtMs,
+        handle,
+        pageCursor,
+        notAfterMs,
+        sendAges,
+        checksPayloadFields,
+        leaseEndNs,
+        tryStartPermit);
+  }
+
   /**
    * How long before this call the requests of the open attempts were written, on a monotonic clock.
    *

@@ -2,6 +2,7 @@ package dev.surety.core.processor;
 
 import dev.surety.core.obligation.ObligationWriter;
 import dev.surety.core.record.RecordEvents;
+import dev.surety.core.record.TraceContexts;
 import dev.surety.core.replay.Builds;
 import dev.surety.core.replay.CodeRevision;
 import dev.surety.core.replay.ForgottenOrder;
@@ -33,6 +34,7 @@ import dev.surety.protocol.SpilledValue;
 import dev.surety.protocol.StreamRecord;
 import dev.surety.protocol.TimerChange;
 import dev.surety.protocol.TimerOrigin;
+import dev.surety.protocol.TraceContext;
 import dev.surety.protocol.UndeclaredEvents;
 import java.util.ArrayList;
 import java.util.List;
@@ -161,11 +163,17 @@ public final class CheckpointApplier {
         followsPolicy
             ? stream.state.log.getRecord(stream.keys, output.getSourceOffset())
             : ForgottenOrder.readSource(stream, commit, output);
-    if (source.getImported() || ReplacedOutcomes.isReplaced(stream.state, stream.keys, source)) {
+    if (ReplacedOutcomes.isReplaced(stream.state, stream.keys, source)) {
       return;
     }
     String processorId = commit.getCondition().getProcessorId();
     var ids = new DerivedIds(stream, processorId, output.getSourceOffset(), source);
+    if (source.getImported()) {
+      if (stream.state.isApplying(Rule.IMPORTED_TIMERS)) {
+        applyTimerChanges(stream, commit, output, source, ids, TraceContext.getDefaultInstance());
+      }
+      return;
+    }
     if (followsPolicy && source.hasProcessorParked()) {
       // It descends from the failed event. Its own count stays stored, because its id includes it.
       long eventOffset = source.getProcessorParked().getEventOffset();
@@ -178,7 +186,7 @@ public final class CheckpointApplier {
       }
     }
     long sourceTimeMs = RecordEvents.getTimeMs(source);
-    String traceparent = source.getEvent().getAttributesOrDefault("traceparent", "");
+    TraceContext trace = getOutputTrace(stream, commit, output, source);
 
     ReplacedOutcomes.recordFollowUp(stream, source, output);
     IndirectOutputs.recordFirstRun(stream, processorId, output);
@@ -186,7 +194,8 @@ public final class CheckpointApplier {
       ObligationWriter.cancelByKey(stream, processorId, key);
     }
     for (int index = 0; index < output.getObligationsCount(); index++) {
-      ObligationRecorded.Builder recorded = createObligation(commit, output, index, source, ids);
+      ObligationRecorded.Builder recorded =
+          createObligation(stream, commit, output, index, trace, ids);
       ObligationWriter.recordObligation(stream, recorded, sourceTimeMs, source);
     }
     for (int index = 0; index < output.getEmittedEventsCount(); index++) {
@@ -194,13 +203,11 @@ public final class CheckpointApplier {
           output.getEmittedEvents(index).toBuilder()
               .setId(ids.deriveEventId(index))
               .setSource("surety.processor");
-      if (!traceparent.isEmpty()) {
-        event.putAttributes("traceparent", traceparent);
-        String tracestate = source.getEvent().getAttributesOrDefault("tracestate", "");
-        if (!tracestate.isEmpty() && stream.state.isApplying(Rule.INHERITED_TRACESTATE)) {
-          event.putAttributes("tracestate", tracestate);
-        }
-      }
+      TraceContexts.addAttributes(
+          event,
+          stream.state.isApplying(Rule.INHERITED_TRACESTATE)
+              ? trace
+              : trace.toBuilder().clearTracestate().build());
       StreamRecord.Builder emitted =
           followsPolicy
               ? stream.createDescendant(source)
@@ -209,6 +216,17 @@ public final class CheckpointApplier {
       EmitChains.setRoot(stream, emitted, output.getSourceOffset(), source);
       stream.appendRecord(emitted.setOriginTimeMs(sourceTimeMs).setEvent(event).build());
     }
+    applyTimerChanges(stream, commit, output, source, ids, trace);
+  }
+
+  private static void applyTimerChanges(
+      StreamWriter stream,
+      Commit commit,
+      EventOutput output,
+      StreamRecord source,
+      DerivedIds ids,
+      TraceContext trace) {
+    String processorId = commit.getCondition().getProcessorId();
     for (int index = 0; index < output.getTimerChangesCount(); index++) {
       TimerChange change = output.getTimerChanges(index);
       TimerOrigin.Builder origin =
@@ -223,20 +241,37 @@ public final class CheckpointApplier {
             .setSourceState(change.getSourceState());
       }
       TimerApplier.applyChange(
-          stream, processorId, change, ids.deriveTimerId(index), origin.build(), source);
+          stream, processorId, change, ids.deriveTimerId(index), origin.build(), trace, source);
     }
   }
 
+  public static TraceContext getOutputTrace(
+      StreamWriter stream, Commit commit, EventOutput output, StreamRecord source) {
+    if (stream.state.isApplying(Rule.TRACE_CONTEXTS)) {
+      return TraceContexts.deriveOutputContext(
+          TraceContexts.getContext(source), commit, output.getSourceOffset());
+    }
+    return source.hasEvent() ? TraceContexts.getContext(source) : TraceContext.getDefaultInstance();
+  }
+
   public static ObligationRecorded.Builder createObligation(
-      Commit commit, EventOutput output, int index, StreamRecord source, DerivedIds ids) {
+      StreamWriter stream,
+      Commit commit,
+      EventOutput output,
+      int index,
+      TraceContext trace,
+      DerivedIds ids) {
     ObligationRecorded.Builder recorded =
         ObligationRecorded.newBuilder()
             .setRequest(output.getObligations(index))
             .setIdempotencyKey(ids.deriveIdempotencyKey(index))
             .setProcessorId(commit.getCondition().getProcessorId())
             .setSourceOffset(output.getSourceOffset())
-            .setTraceparent(source.getEvent().getAttributesOrDefault("traceparent", ""))
-            .setTracestate(source.getEvent().getAttributesOrDefault("tracestate", ""));
+            .setTraceparent(trace.getTraceparent())
+            .setTracestate(trace.getTracestate());
+    if (stream.state.isApplying(Rule.SOURCE_EVENTS)) {
+      recorded.setSourceEventId(ids.getSourceEventId());
+    }
     return commit.hasProcessorVersion()
         ? recorded.setProcessorVersion(commit.getProcessorVersion())
         : recorded;

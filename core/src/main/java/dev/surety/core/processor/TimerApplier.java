@@ -14,6 +14,7 @@ import dev.surety.protocol.TimerChange;
 import dev.surety.protocol.TimerFired;
 import dev.surety.protocol.TimerOrigin;
 import dev.surety.protocol.TimerReference;
+import dev.surety.protocol.TraceContext;
 
 /** Sets, cancels and fires the durable timers of processors. */
 public final class TimerApplier {
@@ -25,12 +26,15 @@ public final class TimerApplier {
       TimerChange change,
       String eventId,
       TimerOrigin origin,
+      TraceContext trace,
       StreamRecord source) {
+    boolean isDiscarded = source.getImported() && !source.getKeepsTimers();
     Key key = stream.keys.createKey(Table.TIMERS, processorId, change.getName());
-    PendingTimer old = stream.store.get(key, PendingTimer.parser());
+    PendingTimer old = isDiscarded ? null : stream.store.get(key, PendingTimer.parser());
     if (old != null) {
       deleteTimer(stream, key, old);
     }
+    DiscardedTimers.removeTimer(stream, processorId, change.getName());
     if (change.hasDueAtMs()) {
       PendingTimer.Builder builder =
           PendingTimer.newBuilder()
@@ -47,10 +51,17 @@ public final class TimerApplier {
       if (stream.state.isApplying(Rule.TIMER_ORIGINS)) {
         builder.setOrigin(origin);
       }
-      PendingTimer timer = builder.build();
-      stream.store.insert(key, timer);
-      stream.store.insert(createDueKey(key, timer), StreamWriter.EMPTY_VALUE);
-      stream.observer.onTimerSet(timer.getDueAtMs());
+      if (!trace.getTraceparent().isEmpty() && stream.state.isApplying(Rule.TRACE_CONTEXTS)) {
+        builder.setTrace(trace);
+      }
+      // The system that exported the history may have fired it already.
+      boolean isOverdue = source.getImported() && change.getDueAtMs() <= source.getTimeMs();
+      if (!isDiscarded && !isOverdue) {
+        insertTimer(stream, key, builder.build());
+      } else if (source.getKeepsTimers() || !isOverdue) {
+        DiscardedTimers.addTimer(
+            stream, processorId, change.getName(), builder.setOverdueAtImport(isOverdue).build());
+      }
     }
   }
 
@@ -81,6 +92,9 @@ public final class TimerApplier {
                 .createRecord(timer.getRecoveryCount())
                 .setWithheldDepth(timer.getWithheldDepth())
             : RestoredDoubts.createFiredRecord(stream, timer);
+    if (timer.hasTrace()) {
+      record.setTrace(timer.getTrace());
+    }
     stream.appendRecord(record.setTimerFired(fired).build());
     return CommandResult.APPLIED;
   }
@@ -109,6 +123,32 @@ public final class TimerApplier {
   /** Deletes the timer of an erased stream. */
   public static void discardTimer(StreamWriter stream, Key key) {
     deleteTimer(stream, key, stream.state.getTimer(key));
+  }
+
+  /** Sets a timer that an import has discarded. Returns false if it has changed, or is refused. */
+  public static boolean restoreTimer(StreamWriter stream, TimerReference reference) {
+    PendingTimer timer =
+        stream.store.get(
+            stream.keys.createKey(
+                Table.DISCARDED_TIMERS, reference.getProcessorId(), reference.getName()),
+            PendingTimer.parser());
+    if (timer == null
+        || !timer.getEventId().equals(reference.getEventId())
+        || !DiscardedTimers.findRefusal(stream.state, stream.keys, reference).isEmpty()) {
+      return false;
+    }
+    DiscardedTimers.removeTimer(stream, reference.getProcessorId(), reference.getName());
+    insertTimer(
+        stream,
+        stream.keys.createKey(Table.TIMERS, reference.getProcessorId(), reference.getName()),
+        timer.toBuilder().clearOverdueAtImport().build());
+    return true;
+  }
+
+  private static void insertTimer(StreamWriter stream, Key key, PendingTimer timer) {
+    stream.store.insert(key, timer);
+    stream.store.insert(createDueKey(key, timer), StreamWriter.EMPTY_VALUE);
+    stream.observer.onTimerSet(timer.getDueAtMs());
   }
 
   private static void deleteTimer(StreamWriter stream, Key key, PendingTimer timer) {

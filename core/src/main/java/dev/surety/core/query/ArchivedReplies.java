@@ -41,7 +41,9 @@ final class ArchivedReplies {
 
   static Consumer<PartitionResponse> delayReply(
       LeaderContext context, PartitionRequest request, Consumer<PartitionResponse> onResponse) {
+    // A wait has its own timeout, and waits only for its own outcomes.
     if ((request.hasAppend() && !request.getAppend().hasSent())
+        || request.hasWait()
         || request.hasLateEvidence()
         || request.hasGetStatistics()
         || request.hasAdvanceLog()

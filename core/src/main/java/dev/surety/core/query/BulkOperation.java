@@ -3,6 +3,7 @@ package dev.surety.core.query;
 import dev.surety.core.dispatch.Dispatcher;
 import dev.surety.core.effect.EffectRules;
 import dev.surety.core.leader.LeaderContext;
+import dev.surety.core.processor.DiscardedTimers;
 import dev.surety.core.processor.FailureDecisions;
 import dev.surety.core.processor.Failures;
 import dev.surety.core.state.CommandResult;
@@ -18,6 +19,7 @@ import dev.surety.protocol.Checkpoint;
 import dev.surety.protocol.Command;
 import dev.surety.protocol.ErrorCode;
 import dev.surety.protocol.FailureReason;
+import dev.surety.protocol.ListTimersRequest;
 import dev.surety.protocol.OffsetValue;
 import dev.surety.protocol.OpenObligation;
 import dev.surety.protocol.OperatorRequest;
@@ -27,6 +29,9 @@ import dev.surety.protocol.ProcessorFailure;
 import dev.surety.protocol.RequestRerun;
 import dev.surety.protocol.Rule;
 import dev.surety.protocol.StreamRecord;
+import dev.surety.protocol.TimerPage;
+import dev.surety.protocol.TimerReference;
+import dev.surety.protocol.TimerView;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -84,6 +89,7 @@ final class BulkOperation {
       case BULK_ACTION_RETRY, BULK_ACTION_SKIP, BULK_ACTION_DELIVER_TIMERS ->
           releaseParkedEvents(keys);
       case BULK_ACTION_RERUN -> rerunEvents(keys);
+      case BULK_ACTION_RESTORE_TIMERS -> restoreTimers(keys);
       case BULK_ACTION_RESOLVE, BULK_ACTION_RESUBMIT, BULK_ACTION_CONFIRM_TIMERS ->
           decideWithheldWork(keys);
       case BULK_ACTION_NONE, BULK_ACTION_CONFIRM_CREDENTIALS, UNRECOGNIZED -> {}
@@ -96,6 +102,35 @@ final class BulkOperation {
       new WithheldScanner(context, request, limit, page, this::submitDecision).scanPage(scope);
     } else {
       sendResponse(WithheldScanner.UPGRADE_REQUIRED);
+    }
+  }
+
+  private void restoreTimers(StreamKeys scope) {
+    ListTimersRequest listing =
+        ListTimersRequest.newBuilder()
+            .setSelector(request.getSelector())
+            .setDiscarded(true)
+            .setPageToken(request.getPageToken())
+            .setLimit(limit)
+            .build();
+    TimerPage timers = TimerLister.listTimers(state, scope, listing).getTimers();
+    page.setNextPageToken(timers.getNextPageToken());
+    for (TimerView view : timers.getTimersList()) {
+      TimerReference timer =
+          TimerReference.newBuilder()
+              .setProcessorId(view.getProcessorId())
+              .setName(view.getName())
+              .setEventId(view.getTimer().getEventId())
+              .setDueAtMs(view.getTimer().getDueAtMs())
+              .build();
+      BulkItem.Builder item = page.addItemsBuilder().setStream(view.getStream()).setTimer(timer);
+      item.setRefusal(
+          view.getTimer().getOverdueAtImport() && !request.getIncludesOverdue()
+              ? "overdue"
+              : DiscardedTimers.findRefusal(state, new StreamKeys(view.getStream()), timer));
+      if (item.getRefusal().isEmpty()) {
+        submitDecision(item, OperatorRequest.newBuilder().setRestoreTimer(timer));
+      }
     }
   }
 

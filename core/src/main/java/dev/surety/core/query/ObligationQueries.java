@@ -92,9 +92,11 @@ final class ObligationQueries {
           ErrorCode.ERROR_CODE_INVALID, "page token: it belongs to another listing");
     }
     Candidates candidates =
-        readsHistory
-            ? listRecords(keys, from, request.getSelector())
-            : scanIndex(keys, request, from, limit);
+        request.getOffsetsCount() > 0
+            ? listOffsets(keys, request)
+            : readsHistory
+                ? listRecords(keys, from, request.getSelector())
+                : scanIndex(keys, request, from, limit);
     ObligationPage.Builder page = ObligationPage.newBuilder();
     Key nextKey = candidates.nextKey();
     Map<LaneId, LaneEnds> lanes = new HashMap<>();
@@ -157,6 +159,14 @@ final class ObligationQueries {
       }
     }
     return new Candidates(List.copyOf(matches.keySet()), page.nextKey(), matches);
+  }
+
+  private static Candidates listOffsets(StreamKeys keys, ListObligationsRequest request) {
+    return new Candidates(
+        request.getOffsetsList().stream()
+            .map(offset -> keys.createKey(Table.RECORDS, offset))
+            .toList(),
+        null);
   }
 
   /** Starts at the first retained record, unless the listing selects a time that is trimmed. */

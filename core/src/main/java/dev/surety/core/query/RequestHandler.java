@@ -15,6 +15,7 @@ import dev.surety.core.state.Table;
 import dev.surety.core.state.TrimmedException;
 import dev.surety.core.stream.ReceiveApplier;
 import dev.surety.core.time.CommandDeadlines;
+import dev.surety.core.trace.AppendSpans;
 import dev.surety.protocol.AppendResponse;
 import dev.surety.protocol.BulkAction;
 import dev.surety.protocol.Checkpoint;
@@ -58,6 +59,7 @@ public final class RequestHandler {
   private final ObligationQueries obligations;
   private final OutcomeReader outcomes;
   private final ErasureRequests erasures;
+  private final WaitHandler waits;
   private final CleanupRunner cleanups;
   private final UnconfirmedTimers unconfirmedTimers;
   private final AppendAdmission appends;
@@ -89,6 +91,7 @@ public final class RequestHandler {
     obligations = new ObligationQueries(state, reconciler);
     outcomes = new OutcomeReader(context, obligations);
     erasures = new ErasureRequests(context);
+    waits = new WaitHandler(context, dispatcher, obligations);
   }
 
   public void handleRequest(PartitionRequest request, Consumer<PartitionResponse> onReply) {
@@ -100,19 +103,7 @@ public final class RequestHandler {
     dispatcher.selectActiveWorkers();
     Command.Builder command = Command.newBuilder().setStream(request.getStream());
     switch (request.getRequestCase()) {
-      case APPEND -> {
-        if (request.getAppend().hasSent() && !state.hasCommitted(Rule.SENT_EVENTS)) {
-          onResponse.accept(Responses.NOT_LEADER); // The sender repeats it after the upgrade.
-          return;
-        }
-        submitCommand(
-            command.setAppend(request.getAppend()),
-            request.getDeadlineMs(),
-            offsets -> finishAppend(request, offsets),
-            request.getAppend().hasSent()
-                ? response -> onResponse.accept(finishSentBatch(request, response))
-                : onResponse);
-      }
+      case APPEND -> submitAppend(request, command, onResponse);
       case OPERATOR -> {
         if (isExpired(request)) {
           onResponse.accept(EXPIRED);
@@ -146,6 +137,7 @@ public final class RequestHandler {
           GET_STREAM,
           LIST_FAILURES,
           LIST_STREAMS,
+          LIST_TIMERS,
           BULK,
           READ_OUTCOMES,
           GET_ERASURE,
@@ -153,6 +145,7 @@ public final class RequestHandler {
           GET_STATISTICS ->
           log.confirmLeadership(
               () -> answerRead(request, onResponse), () -> onResponse.accept(Responses.NOT_LEADER));
+      case WAIT -> waits.startWait(request.getStream(), request.getWait(), onResponse);
       case REQUEST_NOT_SET ->
           onResponse.accept(
               Responses.createError(ErrorCode.ERROR_CODE_INVALID, "request: unknown kind"));
@@ -161,15 +154,18 @@ public final class RequestHandler {
 
   public void markStream(String stream) {
     records.markStream(stream);
+    waits.markStream(stream);
   }
 
   public void answerWaiters() {
     records.answerWaiters();
+    waits.answerWaits();
   }
 
   public void close() {
     closed = true;
     records.close();
+    waits.close();
     streams.close();
   }
 
@@ -186,6 +182,34 @@ public final class RequestHandler {
 
   private boolean isExpired(PartitionRequest request) {
     return CommandDeadlines.hasPassed(request.getDeadlineMs(), context.ports().clock());
+  }
+
+  private void submitAppend(
+      PartitionRequest request, Command.Builder command, Consumer<PartitionResponse> onResponse) {
+    if (request.getAppend().hasSent() && !state.hasCommitted(Rule.SENT_EVENTS)) {
+      onResponse.accept(Responses.NOT_LEADER); // The sender repeats it after the upgrade.
+      return;
+    }
+    if (request.getAppend().getKeepsTimers() && !state.hasCommitted(Rule.IMPORTED_TIMERS)) {
+      onResponse.accept(
+          Responses.createError(
+              ErrorCode.ERROR_CODE_UNAVAILABLE,
+              "The partition has not committed feature version 3 yet"));
+      return;
+    }
+    AppendSpans spans = AppendSpans.startSpans(context.ports(), state, request);
+    submitCommand(
+        command.setAppend(spans == null ? request.getAppend() : spans.getAppend()),
+        request.getDeadlineMs(),
+        offsets -> {
+          if (spans != null) {
+            spans.exportSpans(offsets);
+          }
+          return finishAppend(request, offsets);
+        },
+        request.getAppend().hasSent()
+            ? response -> onResponse.accept(finishSentBatch(request, response))
+            : onResponse);
   }
 
   private void submitCommand(
@@ -269,6 +293,8 @@ public final class RequestHandler {
       new BulkOperation(context, dispatcher, request.getBulk(), onResponse).runPage(keys);
     } else if (request.hasListStreams()) {
       onResponse.accept(StreamLister.listStreams(state, request.getListStreams()));
+    } else if (request.hasListTimers()) {
+      onResponse.accept(TimerLister.listTimers(state, keys, request.getListTimers()));
     } else if (request.hasReadOutcomes()) {
       onResponse.accept(outcomes.readOutcomes(request.getReadOutcomes()));
     } else if (request.hasListFailures()) {

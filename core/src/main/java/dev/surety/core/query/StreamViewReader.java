@@ -6,6 +6,7 @@ import dev.surety.core.dispatch.StateLoad;
 import dev.surety.core.leader.LeaderContext;
 import dev.surety.core.state.HeadUpdater;
 import dev.surety.core.state.PartitionState;
+import dev.surety.core.state.SpilledValues;
 import dev.surety.core.state.StreamKeys;
 import dev.surety.protocol.Checkpoint;
 import dev.surety.protocol.EncodedStateEntries;
@@ -14,6 +15,7 @@ import dev.surety.protocol.PartitionResponse;
 import dev.surety.protocol.StreamView;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +58,9 @@ final class StreamViewReader {
     Checkpoint checkpoint = state.findCheckpoint(keys, request.getStateProcessorId());
     if (checkpoint == null) {
       onResponse.accept(readHead(keys));
+    } else if (!request.getStateKey().isEmpty() && !checkpoint.hasUnmergedChanges()) {
+      onResponse.accept(
+          createResponse(keys, request, encodeEntry(keys, checkpoint, request.getStateKey())));
     } else if (StateLoad.fitsOnePage(checkpoint)) {
       var smallLoad = new StateLoad(keys, checkpoint);
       while (!smallLoad.isComplete()) {
@@ -77,6 +82,16 @@ final class StreamViewReader {
     while (!mergeWaits.isEmpty()) {
       mergeWaits.removeFirst().onResponse().accept(Responses.NOT_LEADER);
     }
+  }
+
+  private ByteString encodeEntry(StreamKeys keys, Checkpoint checkpoint, String name) {
+    return EncodedStateEntries.encodeEntries(
+        checkpoint.getInlineStateList().stream()
+            .filter(entry -> entry.getKey().equals(name))
+            .findAny()
+            .or(() -> Optional.ofNullable(SpilledValues.findEntry(state, keys, checkpoint, name)))
+            .stream()
+            .toList());
   }
 
   private void awaitMerge(Read wait) {

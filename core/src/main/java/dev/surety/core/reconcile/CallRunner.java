@@ -14,6 +14,7 @@ import dev.surety.core.restore.RestorePolicy;
 import dev.surety.core.state.CommandResult;
 import dev.surety.core.state.PartitionState;
 import dev.surety.core.state.StreamKeys;
+import dev.surety.core.trace.ObligationSpans;
 import dev.surety.protocol.Attempt;
 import dev.surety.protocol.CallKind;
 import dev.surety.protocol.Command;
@@ -241,26 +242,22 @@ final class CallRunner {
     String operation = record.getObligationRecorded().getRequest().getOperation();
     long commitNs = context.getMonotonicNs() - leaseStartNs;
     context.usage().recordCall(call.lane().id.stream());
-    context
-        .ports()
-        .providers()
-        .startCall(
-            request,
-            received -> {
-              Evidence reply =
-                  operation.isEmpty()
-                      ? received
-                      : received.toBuilder().setOperation(operation).build();
-              replies.handleReply(
-                  call,
-                  key,
-                  leaseStartNs,
-                  commitNs,
-                  reusesKey
-                      ? RestorePolicy.discountDeclineOfCopy(
-                          call.obligation(), call.provider().getContract(), call.kind(), reply)
-                      : reply);
-            });
+    ObligationSpans.startCall(
+        context.ports(),
+        request,
+        received -> {
+          Evidence reply =
+              operation.isEmpty() ? received : received.toBuilder().setOperation(operation).build();
+          replies.handleReply(
+              call,
+              key,
+              leaseStartNs,
+              commitNs,
+              reusesKey
+                  ? RestorePolicy.discountDeclineOfCopy(
+                      call.obligation(), call.provider().getContract(), call.kind(), reply)
+                  : reply);
+        });
   }
 
   /** Lets the lane's next attempt share an entry with the outcome that was just submitted. */

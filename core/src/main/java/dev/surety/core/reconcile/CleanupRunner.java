@@ -11,6 +11,7 @@ import dev.surety.core.port.ProviderCall;
 import dev.surety.core.state.StreamKeys;
 import dev.surety.core.state.Table;
 import dev.surety.core.store.BufferedStore;
+import dev.surety.core.trace.ObligationSpans;
 import dev.surety.protocol.BudgetReservation;
 import dev.surety.protocol.CallKind;
 import dev.surety.protocol.Command;
@@ -196,31 +197,29 @@ public final class CleanupRunner {
           () -> requestPermit(id, failureCount));
       return;
     }
-    context
-        .ports()
-        .providers()
-        .startCall(
-            call,
-            reply -> {
-              reservation.close();
-              boolean outdated =
-                  context.areSettingsOutdated(
-                      obligation, call.provider(), call.credentialFingerprint());
-              Evidence.Builder evidence =
-                  reply.toBuilder().setCallKind(call.kind()).setOutdatedSettings(outdated);
-              if (call.kind() == CallKind.CALL_KIND_ABORT
-                  && reply.getKind() == EvidenceKind.EVIDENCE_KIND_MISCONFIGURED) {
-                evidence.setScope(RefusalScope.REFUSAL_SCOPE_CALL); // It must delay no effect.
-              }
-              permit.complete(evidence.build());
-              if (!closed) {
-                handleReply(
-                    id,
-                    obligation.getProvider(),
-                    failureCount,
-                    isAcknowledged(call, reply, usesPinned, cleanup.getDueAtMs()));
-              }
-            });
+    ObligationSpans.startCall(
+        context.ports(),
+        call,
+        reply -> {
+          reservation.close();
+          boolean outdated =
+              context.areSettingsOutdated(
+                  obligation, call.provider(), call.credentialFingerprint());
+          Evidence.Builder evidence =
+              reply.toBuilder().setCallKind(call.kind()).setOutdatedSettings(outdated);
+          if (call.kind() == CallKind.CALL_KIND_ABORT
+              && reply.getKind() == EvidenceKind.EVIDENCE_KIND_MISCONFIGURED) {
+            evidence.setScope(RefusalScope.REFUSAL_SCOPE_CALL); // It must delay no effect.
+          }
+          permit.complete(evidence.build());
+          if (!closed) {
+            handleReply(
+                id,
+                obligation.getProvider(),
+                failureCount,
+                isAcknowledged(call, reply, usesPinned, cleanup.getDueAtMs()));
+          }
+        });
   }
 
   private boolean isAcknowledged(

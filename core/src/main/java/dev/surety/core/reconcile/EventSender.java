@@ -7,6 +7,7 @@ import dev.surety.core.port.Permit;
 import dev.surety.core.restore.RestorePolicy;
 import dev.surety.core.state.PartitionState;
 import dev.surety.core.state.StreamKeys;
+import dev.surety.core.trace.ObligationSpans;
 import dev.surety.protocol.AppendRequest;
 import dev.surety.protocol.CallKind;
 import dev.surety.protocol.Command;
@@ -132,13 +133,17 @@ final class EventSender {
     return request.build();
   }
 
-  private static void addEvent(
+  private void addEvent(
       AppendRequest.Builder request,
       long offset,
       OpenObligation open,
       ObligationRecorded recorded) {
     SentBatch.Builder batch = request.getSentBuilder();
-    request.addEvents(SentEvents.createEvent(batch.getSourceStream(), recorded));
+    request.addEvents(
+        SentEvents.createEvent(
+            batch.getSourceStream(),
+            ObligationSpans.addSpanContext(
+                context.ports(), batch.getSourceStream(), offset, recorded)));
     batch.addOrigins(
         SentBatch.Origin.newBuilder()
             .setSourceOffset(offset)

@@ -45,7 +45,7 @@ public final class RecordEvents {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return Event.newBuilder()
+    return TraceContexts.addAttributes(Event.newBuilder(), record.getTrace())
         .setId(getId(stream, offset, record))
         .setSource(RUNTIME_SOURCE)
         .setType(getType(record))
@@ -162,6 +162,7 @@ public final class RecordEvents {
     writeId(json, "obligation_id", stream, offset);
     json.writeStringField("idempotency_key", recorded.getIdempotencyKey());
     json.writeNumberField("source_offset", recorded.getSourceOffset());
+    writeUnlessEmpty(json, "source_event_id", recorded.getSourceEventId());
     json.writeStringField("processor", recorded.getProcessorId());
     writeOrigin(json, recorded);
     json.writeStringField("provider", request.getProvider());
@@ -204,6 +205,9 @@ public final class RecordEvents {
     json.writeStringField("provider", settled.getProvider());
     json.writeStringField("target", settled.getTarget());
     writeUnlessEmpty(json, "tag", settled.getTag());
+    if (settled.hasSourceOffset()) {
+      writeSource(json, settled.getSourceOffset(), settled.getSourceEventId());
+    }
     writeUnlessEmpty(json, "operation", settled.getOperation());
   }
 
@@ -220,6 +224,9 @@ public final class RecordEvents {
     json.writeStringField("provider", note.getProvider());
     json.writeStringField("target", note.getTarget());
     writeUnlessEmpty(json, "tag", note.getTag());
+    if (note.hasSourceOffset()) {
+      writeSource(json, note.getSourceOffset(), note.getSourceEventId());
+    }
     writeUnlessEmpty(json, "operation", note.getOperation());
     if (note.hasResubmittedAsOffset()) {
       writeId(json, "resubmitted_as", stream, note.getResubmittedAsOffset());
@@ -244,6 +251,12 @@ public final class RecordEvents {
     writeUnlessEmpty(json, "code", outcome.getCode());
     writeUnlessEmpty(json, "message", outcome.getMessage());
     writeUnlessEmpty(json, "operator", outcome.getOperator());
+  }
+
+  private static void writeSource(JsonGenerator json, long offset, String eventId)
+      throws IOException {
+    json.writeNumberField("source_offset", offset);
+    writeUnlessEmpty(json, "source_event_id", eventId);
   }
 
   private static void writeResult(JsonGenerator json, Outcome outcome) throws IOException {

@@ -28,6 +28,7 @@ import dev.surety.protocol.RerunMark;
 import dev.surety.protocol.RerunPhase;
 import dev.surety.protocol.Rule;
 import dev.surety.protocol.StreamRecord;
+import dev.surety.protocol.TraceContext;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -290,10 +291,12 @@ public final class RerunApplier {
         new RerunRules(stream, processorId).predatesLoss(source)
             ? stream.createRecord().build()
             : source;
+    TraceContext trace = CheckpointApplier.getOutputTrace(stream, commit, output, source);
     List<Long> offsets = new ArrayList<>();
     for (int index = 0; index < output.getObligationsCount(); index++) {
       ObligationRecorded.Builder recorded =
-          CheckpointApplier.createObligation(commit, output, index, source, ids).setRerun(true);
+          CheckpointApplier.createObligation(stream, commit, output, index, trace, ids)
+              .setRerun(true);
       String key = recorded.getRequest().getSupersedeKey();
       boolean superseded = isHeldByLaterEvent(stream, processorId, key, sourceOffset);
       if (superseded) {

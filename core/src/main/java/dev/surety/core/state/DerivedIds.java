@@ -32,6 +32,10 @@ public final class DerivedIds {
         };
   }
 
+  public String getSourceEventId() {
+    return scope[scope.length - 1];
+  }
+
   public String deriveIdempotencyKey(int index) {
     return deriveId('o', index);
   }

@@ -7,6 +7,7 @@ import dev.surety.protocol.Checkpoint;
 import dev.surety.protocol.CheckpointCondition;
 import dev.surety.protocol.OffsetValue;
 import dev.surety.protocol.OutcomeKind;
+import dev.surety.protocol.PendingTimer;
 import dev.surety.protocol.ProcessorDefinition;
 import dev.surety.protocol.ProcessorOffsets;
 import dev.surety.protocol.Rule;
@@ -90,6 +91,19 @@ public final class StreamWriter {
 
   public void setMaxEventId(String id) {
     getHead().setMaxEventId(id);
+    changed = true;
+  }
+
+  public boolean hasDiscardedTimers() {
+    return getHead().getDiscardedTimerCount() > 0 || getHead().getOverdueTimerCount() > 0;
+  }
+
+  public void countDiscardedTimer(PendingTimer timer, int delta) {
+    if (timer.getOverdueAtImport()) {
+      getHead().setOverdueTimerCount(getHead().getOverdueTimerCount() + delta);
+    } else {
+      getHead().setDiscardedTimerCount(getHead().getDiscardedTimerCount() + delta);
+    }
     changed = true;
   }
 

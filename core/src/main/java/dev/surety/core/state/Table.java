@@ -55,6 +55,8 @@ public enum Table {
   WITHHELD_KEYS('H', Scope.STREAM_NAME),
   /** Stream, processor and name to PendingTimer. */
   TIMERS('T', Scope.STREAM_NAME),
+  /** Stream, processor and name to the PendingTimer that an import has discarded. */
+  DISCARDED_TIMERS('U', Scope.STREAM_NAME),
   /** Stream, processor and event offset in decimal to RerunMark. */
   RERUNS('X', Scope.STREAM_NAME),
   /** Stream, processor and supersede key to ScannedKey. */

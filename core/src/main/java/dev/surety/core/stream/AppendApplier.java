@@ -127,7 +127,12 @@ public final class AppendApplier {
     for (Event event : newEvents) {
       long offset =
           stream.appendRecord(
-              createRecord.get().setImported(request.getImported()).setEvent(event).build());
+              createRecord
+                  .get()
+                  .setImported(request.getImported())
+                  .setKeepsTimers(request.getKeepsTimers())
+                  .setEvent(event)
+                  .build());
       stream.store.insert(
           createIdKey(stream, event), OffsetValue.newBuilder().setOffset(offset).build());
       updateMaxId(stream, event.getId(), offset);

@@ -86,6 +86,12 @@ public final class UpCommand implements Runnable {
       description = "Create the cluster from this archive, in a --data without nodes' data.")
   @Nullable String restoreUrl;
 
+  @Option(
+      names = "--otlp-endpoint",
+      paramLabel = "URL",
+      description = "An OpenTelemetry collector, for the spans of every node and worker.")
+  @Nullable String otlpEndpoint;
+
   @Override
   public void run() {
     if (archiveUrl != null && restoreUrl != null) {
@@ -115,6 +121,13 @@ public final class UpCommand implements Runnable {
       if (connectorsJar != null) {
         Path jar = connectorsJar.toAbsolutePath();
         cluster.getNodes().forEach(node -> node.getSpec().setOption("--connectors", jar));
+      }
+      if (otlpEndpoint != null) {
+        String endpoint = otlpEndpoint;
+        cluster.getNodes().forEach(node -> node.getSpec().setOption("--otlp-endpoint", endpoint));
+        cluster
+            .getWorkers()
+            .forEach(worker -> worker.getSpec().setOption("--otlp-endpoint", endpoint));
       }
       if (restoreUrl != null) {
         String url = LocalCluster.resolveUrl(restoreUrl);

@@ -3,6 +3,7 @@ package dev.surety.node.http;
 import dev.surety.connectors.FairExecutor;
 import dev.surety.node.auth.Authenticator;
 import dev.surety.protocol.ClusterMetadata;
+import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.MetadataCommand;
 import dev.surety.protocol.MetadataResponse;
 import dev.surety.protocol.PartitionRequest;
@@ -104,6 +105,13 @@ public record ApiContext(
       throw new ApiException(503, "This node does not have the cluster's metadata yet");
     }
     return metadata;
+  }
+
+  /** Throws an ApiException while a node of release 0.3.0 may lead. */
+  public void requireThirdVersion(String field) {
+    if (FeatureVersions.getCommitted(getMetadata().getConfiguration()) < FeatureVersions.THIRD) {
+      throw new ApiException(409, field + ": needs feature version 3. Finish upgrading the nodes");
+    }
   }
 
   static PartitionResponse checkResponse(PartitionResponse response) {

@@ -9,6 +9,7 @@ public final class ApiException extends RuntimeException {
 
   private final int status;
   private final int retryAfterMs;
+  private long nextOffset = -1;
 
   public ApiException(int status, String detail) {
     this(status, detail, 0);
@@ -27,6 +28,17 @@ public final class ApiException extends RuntimeException {
   /** Returns when a request that got 429 or 503 should be repeated. */
   public int getRetryAfterSeconds() {
     return Math.max(1, Math.ceilDiv(retryAfterMs, 1000));
+  }
+
+  /** Adds the field next_offset to the problem document. */
+  public ApiException withNextOffset(long offset) {
+    nextOffset = offset;
+    return this;
+  }
+
+  /** Returns -1 if there is none. */
+  long getNextOffset() {
+    return nextOffset;
   }
 
   public int getStatus() {

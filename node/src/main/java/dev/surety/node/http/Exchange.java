@@ -143,7 +143,7 @@ public final class Exchange {
     return parameters.getOrDefault(name, "");
   }
 
-  boolean hasParameter(String name) {
+  public boolean hasParameter(String name) {
     return parameters.containsKey(name);
   }
 
@@ -217,6 +217,15 @@ public final class Exchange {
       throw createBudgetRefusal();
     }
     reservedBytes += byteCount;
+  }
+
+  /** Releases the request's memory before its response, once another budget counts what remains. */
+  public void releaseBytes() {
+    holding.close();
+    if (principal != null) {
+      api.requestShares().releaseAmount(principal, reservedBytes);
+    }
+    reservedBytes = 0;
   }
 
   ClientBudget.Holding getHolding() {
@@ -304,7 +313,7 @@ public final class Exchange {
   }
 
   /** Sends a page that reports changes, and so is never refused. */
-  void sendChangesPage(long byteCount, Json.Content fields) {
+  public void sendChangesPage(long byteCount, Json.Content fields) {
     var output = new PendingOutput(api, this);
     output.forceReservePage(byteCount);
     renderPage(byteCount, fields, output);
@@ -414,9 +423,8 @@ public final class Exchange {
   public void finishRequest(int status) {
     if (!finished) {
       finished = true;
-      holding.close();
+      releaseBytes();
       if (principal != null) {
-        api.requestShares().releaseAmount(principal, reservedBytes);
         // A large response may still be in transfer.
         connection.setPhase(connection.getChannel().isWritable() ? Phase.IDLE : Phase.REQUEST);
       }

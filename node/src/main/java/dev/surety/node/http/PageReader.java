@@ -1,11 +1,13 @@
 package dev.surety.node.http;
 
+import dev.surety.core.query.Checkpoints;
 import dev.surety.core.query.Responses;
 import dev.surety.node.ProcessLimits;
 import dev.surety.node.RequestRouter;
 import dev.surety.protocol.Checkpoint;
 import dev.surety.protocol.EncodedStateEntries;
 import dev.surety.protocol.GetStreamRequest;
+import dev.surety.protocol.Limits;
 import dev.surety.protocol.PartitionRequest;
 import dev.surety.protocol.PartitionResponse;
 import dev.surety.protocol.ReadRequest;
@@ -13,6 +15,7 @@ import dev.surety.protocol.ReadResponse;
 import dev.surety.protocol.ResourceBudget;
 import dev.surety.protocol.StateEntry;
 import dev.surety.protocol.StreamHash;
+import dev.surety.protocol.StreamHead;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -21,6 +24,13 @@ import java.util.concurrent.CompletableFuture;
  * a small one never waits in the queue of the large. Its futures fail with an ApiException.
  */
 public final class PageReader {
+  /**
+   * A processor's state.
+   *
+   * @param nextOffset the first event that it lacks
+   */
+  public record State(List<StateEntry> entries, long nextOffset) {}
+
   public static final int SMALL_PAGE_BYTES = 32 << 10;
 
   /** The heap that a parsed state entry takes beyond its serialized size. */
@@ -64,16 +74,16 @@ public final class PageReader {
         .thenApply(PartitionResponse::getRead);
   }
 
-  /** Reads the checkpoint first, which has a small state itself and the size of a large one. */
-  public CompletableFuture<List<StateEntry>> readState(String stream, String processorId) {
-    return readItem(createGetStream(stream, ""))
+  /**
+   * Reads the checkpoint first, which has a small state itself and the size of a large one.
+   *
+   * @param key selects one entry, or all if it is empty
+   */
+  public CompletableFuture<State> readState(String stream, String processorId, String key) {
+    return readItem(createGetStream(stream, "", ""))
         .thenCompose(
             response ->
-                response.getStream().getHead().getCheckpointsList().stream()
-                    .filter(checkpoint -> checkpoint.getProcessorId().equals(processorId))
-                    .findAny()
-                    .map(checkpoint -> readCheckpointState(stream, checkpoint))
-                    .orElse(CompletableFuture.completedFuture(List.of())));
+                readCheckpointState(stream, response.getStream().getHead(), processorId, key));
   }
 
   /** Runs a request that reads a few keys. */
@@ -85,27 +95,41 @@ public final class PageReader {
     return runRead(largeReads, partition, request, Responses.MAX_PAGE_BYTES);
   }
 
-  private CompletableFuture<List<StateEntry>> readCheckpointState(
-      String stream, Checkpoint checkpoint) {
+  private CompletableFuture<State> readCheckpointState(
+      String stream, StreamHead head, String processorId, String key) {
+    Checkpoint checkpoint = Checkpoints.getCheckpoint(head, processorId);
     requireWholeState(checkpoint);
     long maxSpilledCount =
         (long) checkpoint.getSpilledEntryCount() + checkpoint.getUnmergedChanges().getChangeCount();
     if (maxSpilledCount == 0) {
-      return CompletableFuture.completedFuture(checkpoint.getInlineStateList());
+      return CompletableFuture.completedFuture(
+          createState(head, processorId, checkpoint.getInlineStateList(), key));
     }
-    PartitionRequest request = createGetStream(stream, checkpoint.getProcessorId());
-    long heapBytes = checkpoint.getStateBytes() + STATE_ENTRY_OVERHEAD_BYTES * maxSpilledCount;
+    PartitionRequest request = createGetStream(stream, processorId, key);
+    long stateBytes = checkpoint.getStateBytes() + STATE_ENTRY_OVERHEAD_BYTES * maxSpilledCount;
+    long heapBytes = key.isEmpty() ? stateBytes : Math.min(stateBytes, Limits.MAX_DATA_BYTES);
     return awaitMerge(stream, checkpoint)
         .thenCompose(_ -> runRead(largeReads, getPartition(stream), request, heapBytes))
+        .thenApply(PartitionResponse::getStream)
+        // A leader of an earlier release sends parsed entries, and ignores the key.
         .thenApply(
-            response -> {
-              response.getStream().getHead().getCheckpointsList().stream()
-                  .filter(current -> current.getProcessorId().equals(checkpoint.getProcessorId()))
-                  .forEach(PageReader::requireWholeState);
-              // A leader of an earlier release sends parsed entries.
-              return EncodedStateEntries.selectEntries(
-                  response.getStream().getStateList(), response.getStream().getEncodedState());
-            });
+            view ->
+                createState(
+                    view.getHead(),
+                    processorId,
+                    EncodedStateEntries.selectEntries(view.getStateList(), view.getEncodedState()),
+                    key));
+  }
+
+  private static State createState(
+      StreamHead head, String processorId, List<StateEntry> entries, String key) {
+    Checkpoint checkpoint = Checkpoints.getCheckpoint(head, processorId);
+    requireWholeState(checkpoint);
+    return new State(
+        key.isEmpty()
+            ? entries
+            : entries.stream().filter(entry -> entry.getKey().equals(key)).toList(),
+        Checkpoints.getNextOffset(head, checkpoint));
   }
 
   /** A read that waited for the merge itself would hold its share of {@link #largeReads}. */
@@ -162,12 +186,14 @@ public final class PageReader {
         .build();
   }
 
-  private static PartitionRequest createGetStream(String stream, String stateProcessorId) {
+  private static PartitionRequest createGetStream(
+      String stream, String stateProcessorId, String key) {
     return PartitionRequest.newBuilder()
         .setStream(stream)
         .setGetStream(
             GetStreamRequest.newBuilder()
                 .setStateProcessorId(stateProcessorId)
+                .setStateKey(key)
                 .setAcceptsEncodedState(true))
         .build();
   }

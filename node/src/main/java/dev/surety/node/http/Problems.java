@@ -28,7 +28,7 @@ public final class Problems {
     connection.sendResponse(
         status,
         "application/problem+json",
-        renderProblem(status, String.valueOf(problem.getMessage())));
+        renderProblem(status, String.valueOf(problem.getMessage()), problem.getNextOffset()));
   }
 
   public static ApiException toApiException(Throwable failure) {
@@ -44,13 +44,16 @@ public final class Problems {
     return new ApiException(500, "Internal error. The node's log has the cause");
   }
 
-  private static ByteBuf renderProblem(int status, String detail) {
+  private static ByteBuf renderProblem(int status, String detail, long nextOffset) {
     return Json.renderObject(
         json -> {
           json.writeStringField("type", "about:blank");
           json.writeStringField("title", HttpResponseStatus.valueOf(status).reasonPhrase());
           json.writeNumberField("status", status);
           json.writeStringField("detail", detail);
+          if (nextOffset >= 0) {
+            json.writeNumberField("next_offset", nextOffset);
+          }
           Matcher matcher = FIELD.matcher(detail);
           if (matcher.lookingAt()) {
             json.writeStringField("field", matcher.group(1));

@@ -2,6 +2,7 @@ package dev.surety.node.partition;
 
 import dev.surety.core.port.ProviderGateway;
 import dev.surety.protocol.Placement;
+import dev.surety.protocol.SpanSink;
 import io.vertx.core.Context;
 import io.vertx.core.Vertx;
 import io.vertx.core.internal.VertxInternal;
@@ -9,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A node's event loops. A partition keeps its loop for the life of the process.
@@ -16,10 +18,19 @@ import java.util.stream.Stream;
  * @param primary serve HTTP, and the partitions whose preferred leader is this node
  * @param standby serve its other replicas, so that one that is elected does not share a thread with
  *     a preferred leader. See journal/scale.md
+ * @param spans takes the spans of all partitions, or is null while tracing is off
  */
-public record EventLoops(List<Loop> primary, List<Loop> standby) {
+public record EventLoops(List<Loop> primary, List<Loop> standby, @Nullable SpanSink spans) {
   /** An event loop, and the connections to providers that belong to it. */
   public record Loop(Context context, ProviderGateway providers) {}
+
+  public EventLoops(List<Loop> primary, List<Loop> standby) {
+    this(primary, standby, null);
+  }
+
+  public EventLoops withSpans(@Nullable SpanSink sink) {
+    return new EventLoops(primary, standby, sink);
+  }
 
   public static int getThreadCount(int primaryCount) {
     return 2 * primaryCount;

@@ -230,7 +230,8 @@ public final class LocalPartitions implements LocalLeaders {
                 new StoppablePermits(dependencies.permits().createSource(thread), () -> stopping),
                 bindProviders(loop.providers(), thread),
                 new SenderMessages(
-                    index, thread, dependencies.network(), router, dependencies.evidenceFile())),
+                    index, thread, dependencies.network(), router, dependencies.evidenceFile()),
+                dependencies.loops().spans()),
         dependencies.permits()::applyConfiguration,
         dependencies.failures());
   }

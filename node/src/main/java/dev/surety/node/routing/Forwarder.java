@@ -87,7 +87,11 @@ final class Forwarder {
     }
     ForwardedRequests.Builder message = ForwardedRequests.newBuilder().setPartition(partition);
     batch.forEach(exchange -> message.addRequests(exchange.getRequest()));
-    Duration timeout = REPLY_TIMEOUT.plusMillis(message.getRequests(0).getRead().getWaitMs());
+    PartitionRequest first = message.getRequests(0);
+    Duration timeout =
+        REPLY_TIMEOUT
+            .plusMillis(first.getRead().getWaitMs())
+            .plusMillis(first.getWait().getTimeoutMs());
     CompletableFuture<byte[]> reply =
         network
             .sendRequest(

@@ -202,9 +202,10 @@ public final class PartitionRouter implements RequestRouter {
 
   /** One thread at a time has it, and passes it on through a queue. */
   private final class RoutedRequest implements Forwarder.Exchange {
-    private final PartitionRequest request;
+    private PartitionRequest request;
     private final CompletableFuture<PartitionResponse> result = new CompletableFuture<>();
     private final BudgetReservation reservation = new BudgetReservation("request");
+
     private final long deadlineNs;
     private int partition;
     private boolean mayBeStored;
@@ -214,8 +215,10 @@ public final class PartitionRouter implements RequestRouter {
       this.request = request;
       deadlineNs =
           clock.getMonotonicNs()
-              + RETRY_TIMEOUT_NS
-              + TimeUnit.MILLISECONDS.toNanos(request.getRead().getWaitMs());
+              + (request.hasWait()
+                  ? TimeUnit.MILLISECONDS.toNanos(request.getWait().getTimeoutMs())
+                  : RETRY_TIMEOUT_NS
+                      + TimeUnit.MILLISECONDS.toNanos(request.getRead().getWaitMs()));
     }
 
     @Override
@@ -269,6 +272,7 @@ public final class PartitionRouter implements RequestRouter {
       } else if (!retriable) {
         finishRequest(response);
       } else if (clock.getMonotonicNs() < deadlineNs && awaitsLeader()) {
+        shortenWait();
         retries.add(this);
       } else if (code == ErrorCode.ERROR_CODE_UNAVAILABLE) {
         finishRequest(response);
@@ -277,6 +281,17 @@ public final class PartitionRouter implements RequestRouter {
             Responses.createError(
                 ErrorCode.ERROR_CODE_UNAVAILABLE,
                 Objects.requireNonNullElseGet(outageReason, this::describeMissingLeader)));
+      }
+    }
+
+    /** The next leader waits only for the rest of the timeout. */
+    private void shortenWait() {
+      if (request.hasWait()) {
+        long remainingMs = TimeUnit.NANOSECONDS.toMillis(deadlineNs - clock.getMonotonicNs());
+        request =
+            request.toBuilder()
+                .setWait(request.getWait().toBuilder().setTimeoutMs((int) remainingMs))
+                .build();
       }
     }
 

@@ -26,6 +26,7 @@ import dev.surety.node.http.stream.ErasureRoutes;
 import dev.surety.node.http.stream.EventRoutes;
 import dev.surety.node.http.stream.MultiAppendRoute;
 import dev.surety.node.http.stream.StreamRoutes;
+import dev.surety.node.http.stream.TimerRoutes;
 import dev.surety.node.http.stream.UsageRoute;
 import dev.surety.node.http.transport.HttpPort;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
@@ -60,6 +61,7 @@ public final class ApiServer implements AutoCloseable {
     routes.add(new MultiAppendRoute(api, eventRoutes).createRoute());
     routes.addAll(new ObligationRoutes(api).listRoutes());
     routes.addAll(new StreamRoutes(api).listRoutes());
+    routes.addAll(new TimerRoutes(api).listRoutes());
     routes.add(new UsageRoute(api).createRoute());
     routes.addAll(new ErasureRoutes(api).listRoutes());
     routes.addAll(new ProcessorRoutes(api).listRoutes());

@@ -22,6 +22,7 @@ import dev.surety.node.worker.WorkerGateway;
 import dev.surety.raft.RaftLimits;
 import dev.surety.raft.RaftNodeOptions;
 import dev.surety.raft.node.RaftNode;
+import dev.surety.tracing.OtlpExporter;
 import io.vertx.core.Context;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
@@ -62,13 +63,17 @@ public final class Node implements AutoCloseable {
         registerResource(
             new RocksResources(options.storageMemoryBytes(), disk.getLimits(), disk::isFull));
     disk.setCompactionBytes(storage::getLargestStoreBytes);
+    OtlpExporter spans = options.tracing().startExporter(nodeId);
+    if (spans != null) {
+      resources.push(spans);
+    }
     Vertx vertx = createVertx(EventLoops.getThreadCount(options.eventLoopCount()));
     resources.push(
         () -> {
           vertx.close().await();
           history.recordStop(); // Only the event loops write to providers.
         });
-    EventLoops loops = createLoops(vertx, options, clock, failures);
+    EventLoops loops = createLoops(vertx, options, clock, failures).withSpans(spans);
     List<Context> eventLoops = loops.primary().stream().map(EventLoops.Loop::context).toList();
     RaftNode raft =
         registerResource(

@@ -178,6 +178,7 @@ public final class NodeCommand implements Callable<Integer> {
   @Mixin private RestoreOptions restore;
 
   @Mixin private TransportOptions transport;
+  @Mixin private TracingOptions tracing;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -211,6 +212,11 @@ public final class NodeCommand implements Callable<Integer> {
       throw new OptionException(
           "--witness-directory must be outside --data, but is " + witnessDirectory);
     }
+    try {
+      tracing.checkOptions();
+    } catch (IllegalArgumentException e) {
+      throw new OptionException(String.valueOf(e.getMessage()), e);
+    }
     SortedMap<String, String> peerAddresses = parsePeers();
     InetSocketAddress address = resolveListenAddress("--listen", listen);
     TokenFile tokens = TokenFile.open(tokenFile);
@@ -241,7 +247,8 @@ public final class NodeCommand implements Callable<Integer> {
         ApiOptions.of(address.getHostString(), address.getPort(), tokens, transport.findApiTls(id)),
         connectors,
         eventLoopCount,
-        (long) storageMemoryMib << 20);
+        (long) storageMemoryMib << 20,
+        tracing);
   }
 
   private Function<Path, RaftNodeOptions> createRaftOptions(

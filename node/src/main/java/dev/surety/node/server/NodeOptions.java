@@ -21,4 +21,5 @@ public record NodeOptions(
     ApiOptions api,
     ConnectorRegistry connectors,
     int eventLoopCount,
-    long storageMemoryBytes) {}
+    long storageMemoryBytes,
+    TracingOptions tracing) {}

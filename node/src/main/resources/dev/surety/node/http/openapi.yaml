@@ -58,7 +58,30 @@ components:
                     processor: {type: string}
                     name: {type: string}
                     due_at: {type: [string, "null"], format: date-time}
-                    refusal: {enum: [changed, null]}
+                    refusal: {enum: [changed, rescheduled, overdue, behind, pending, null]}
+              next_page_token: {type: [string, "null"]}
+    TimerListing:
+      description: One page
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [timers, next_page_token]
+            properties:
+              timers:
+                type: array
+                items:
+                  type: object
+                  required: [stream, processor, name, due_at, state, source_offset, unconfirmed, data]
+                  properties:
+                    stream: {type: string}
+                    processor: {type: string}
+                    name: {type: string}
+                    due_at: {type: string, format: date-time}
+                    state: {enum: [pending, discarded, overdue], description: An import has not set the last two}
+                    source_offset: {type: [integer, "null"], description: Of the event that set it}
+                    unconfirmed: {type: boolean, description: "It predates a recovery that lost history, so its obligations would be withheld"}
+                    data: {}
               next_page_token: {type: [string, "null"]}
     ConfirmationPage:
       description: Always an empty last page
@@ -139,6 +162,7 @@ components:
         detail: {type: string}
         field: {type: string}
         limit: {type: integer}
+        next_offset: {type: integer, description: With 412. The first event that the state lacks}
     Erasure:
       type: object
       required: [erasure_id, erased_at, operator, partition, state, record_count, deleted_key_count, pending_nodes, archive_state, archive_expires_at]
@@ -202,6 +226,8 @@ components:
         stream: {type: string}
         next_offset: {type: integer}
         open_obligation_count: {type: integer}
+        discarded_timer_count: {type: integer, description: Future timers of events that were imported without keep_timers}
+        overdue_timer_count: {type: integer, description: Timers that were due before their import with keep_timers}
         processors:
           type: array
           items:
@@ -248,6 +274,7 @@ components:
         processor_version: {type: integer, description: Absent if an older release recorded the obligation}
         rerun: {const: true, description: A rerun of its event recorded it}
         source_offset: {type: integer}
+        source_event_id: {type: [string, "null"], description: Null if release 0.3.0 recorded the obligation}
         tag: {type: [string, "null"]}
         supersede_key: {type: [string, "null"]}
         operation: {type: [string, "null"]}
@@ -629,6 +656,9 @@ paths:
       parameters:
         - {name: expected_offset, in: query, description: 409 unless this is the stream's next offset, schema: {type: integer, minimum: 0}}
         - {name: import, in: query, description: The events build state and cause no effects, schema: {type: boolean, default: false}}
+        - {name: keep_timers, in: query, description: With import. The events also set the timers that are not due yet, schema: {type: boolean, default: false}}
+        - {name: wait, in: query, description: "Answers once every processor has passed the events, or once every obligation that they cause, except through timers, has an outcome. settled also needs the scope read", schema: {enum: [processed, settled]}}
+        - &timeout {name: timeout, in: query, description: "Of the wait, up to 60s", schema: {type: string, default: 10s}}
         - {name: traceparent, in: header, schema: {type: string}}
         - {name: tracestate, in: header, schema: {type: string}}
       requestBody:
@@ -640,8 +670,22 @@ paths:
           "*/*": {schema: {description: The data of a binary-mode event whose attributes are ce- headers}}
       responses:
         "200":
-          description: Stored on a quorum's disks
-          content: {application/json: {schema: {type: object, required: [offsets], properties: {offsets: {type: array, items: {type: integer}}}}}}
+          description: Stored on a quorum's disks, whatever wait_status is. Without wait, it has only offsets
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [offsets]
+                properties:
+                  offsets: {type: array, items: {type: integer}}
+                  wait_status: {enum: [processed, settled, timed_out, unavailable, unknown]}
+                  wait_detail: {type: string, description: Why it is unavailable or unknown. The following fields are then absent}
+                  pending_processors: {$ref: "#/components/schemas/Strings"}
+                  open_obligation_count: {type: integer, description: With wait=settled. Of the events}
+                  outcome_count: {type: integer, description: With wait=settled}
+                  outcomes: {type: array, description: With wait=settled. Up to 1000 or 4 MiB, items: {$ref: "#/components/schemas/Obligation"}}
+                  discarded_timer_count: {type: integer, description: With import. As in Stream}
+                  overdue_timer_count: {type: integer, description: With import. As in Stream}
         default: &problem {$ref: "#/components/responses/Problem"}
     get:
       operationId: readEvents
@@ -702,8 +746,12 @@ paths:
       operationId: getProcessorState
       summary: One processor's state in the stream
       x-scope: read
+      parameters:
+        - {name: key, in: query, description: Only this entry, schema: {type: string}}
+        - {name: min_offset, in: query, description: Waits until the state includes this event. 412 after the timeout, schema: {type: integer, minimum: 0}}
+        - *timeout
       responses:
-        "200": {description: The state, content: {application/json: {schema: {type: object, required: [state], properties: {state: {type: object}}}}}}
+        "200": {description: The state, content: {application/json: {schema: {type: object, required: [state, next_offset], properties: {state: {type: object}, next_offset: {type: integer, description: The first event that the state lacks}}}}}}
         default: *problem
   /v1/streams/{stream}/processors/{processor}/retry:
     parameters: *host
@@ -897,6 +945,42 @@ paths:
                   streams: {type: array, items: {type: object, properties: {stream: {type: string}, next_offset: {type: integer}, open_obligation_count: {type: integer}}}}
                   next_page_token: {type: [string, "null"]}
         default: *problem
+  /v1/streams/{stream}/timers:
+    parameters: [*stream]
+    get:
+      operationId: listStreamTimers
+      summary: One stream's timers, by processor and name
+      x-scope: read
+      parameters: &timerListing
+        - {name: discarded, in: query, description: Lists the timers that imports have not set, schema: {type: boolean, default: false}}
+        - &timerName {name: timer_name, in: query, description: "The timer's name, or a prefix that ends in *", schema: {type: string}}
+        - {$ref: "#/components/parameters/processor_filter"}
+        - &dueSince {name: since, in: query, description: The earliest due time, schema: {type: string}}
+        - {$ref: "#/components/parameters/until"}
+        - {$ref: "#/components/parameters/prefix"}
+        - {$ref: "#/components/parameters/limit"}
+        - {$ref: "#/components/parameters/page_token"}
+      responses: &timerResponses {"200": {$ref: "#/components/responses/TimerListing"}, default: *problem}
+  /v1/timers:
+    get: {operationId: listTimers, summary: The timers of every stream that the token may read, x-scope: read, parameters: *timerListing, responses: *timerResponses}
+  /v1/timers/restore:
+    post:
+      operationId: restoreTimers
+      summary: Set the selected timers that imports have discarded
+      x-scope: admin
+      parameters:
+        - {name: overdue, in: query, description: Also those that were due before their import. They fire at once, schema: {type: boolean, default: false}}
+        - *timerName
+        - {$ref: "#/components/parameters/processor_filter"}
+        - *dueSince
+        - {$ref: "#/components/parameters/until"}
+        - {$ref: "#/components/parameters/prefix"}
+        - {$ref: "#/components/parameters/stream_filter"}
+        - {$ref: "#/components/parameters/dry_run"}
+        - {$ref: "#/components/parameters/limit"}
+        - {$ref: "#/components/parameters/page_token"}
+      requestBody: {$ref: "#/components/requestBodies/Comment"}
+      responses: {"200": {$ref: "#/components/responses/TimerPage"}, default: *problem}
   /v1/usage:
     get:
       operationId: getUsage

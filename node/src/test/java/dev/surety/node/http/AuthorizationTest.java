@@ -112,6 +112,7 @@ class AuthorizationTest extends NodeTestBase {
             "/health/ready",
             "/health/serving",
             "/openapi.json",
+            "/v1/timers",
             "/v1/appends",
             "/v1/cluster/leaders",
             "/v1/obligations",

@@ -305,7 +305,7 @@ class EventApiTest extends NodeTestBase {
           {"id":"a","type":"t","source":"a b"}                     | source
           {"id":"a","type":"t","specversion":"0.3"}                | specversion
           {"id":"a","type":"t","data":1,"data_base64":"AA=="}      | data_base64
-          {"id":"a","type":"t","traceparent":"x\\r\\ny: z"}        | traceparent
+          {"id":"a","type":"t","time":"2027-01-01T12:00:60Z"}      | time
           {"id":"a","type":"t"} x                                  | body
           {"id":"a","type":"t"}{"id":"b","type":"t"}               | body
           {"id":"a","type":"t","data":{"a":NaN}}                   | body

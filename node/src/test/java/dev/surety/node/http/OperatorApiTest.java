@@ -35,7 +35,7 @@ class OperatorApiTest extends NodeTestBase {
     assertThat(action.get("operator").asText()).isEqualTo("root");
     assertThat(action.get("comment").asText()).isEqualTo("obsolete");
     assertThat(api.get("/v1/streams/paused/processors/scripted/state").body())
-        .isEqualTo("{\"state\":{\"last_offset\":2}}");
+        .isEqualTo("{\"state\":{\"last_offset\":2},\"next_offset\":7}");
     api.get("/v1/streams/paused/processors/misspelled/state").problem(404);
   }
 

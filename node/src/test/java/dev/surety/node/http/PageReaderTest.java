@@ -21,7 +21,8 @@ class PageReaderTest implements RequestRouter {
   @Test
   void readOfAMergingStateDoesNotDelayOtherLargeReads() {
     var pages = new PageReader(this);
-    CompletableFuture<List<StateEntry>> state = pages.readState("merging", "main");
+    CompletableFuture<List<StateEntry>> state =
+        pages.readState("merging", "main", "").thenApply(PageReader.State::entries);
 
     assertThat(pages.readLargeRecords("other", 0, 1)).isCompleted();
 

@@ -120,10 +120,10 @@ public final class DeliveryRun {
   }
 
   private EventContext createEventContext(HostState hostState, DeliveredEvent event) {
-    boolean rebuilding =
-        event.getImported()
-            || (event.getOffset() < delivery.getRebuildUntilOffset() && !event.getRerun());
-    return new EventContext(loaded, hostState, event.getOffset(), rebuilding);
+    boolean isFirstRun = event.getOffset() >= delivery.getRebuildUntilOffset();
+    boolean rebuilding = event.getImported() || (!isFirstRun && !event.getRerun());
+    return new EventContext(
+        loaded, hostState, event.getOffset(), rebuilding, event.getImported() && isFirstRun);
   }
 
   private EventResult processEvent(EventContext eventContext, DeliveredEvent event)

@@ -22,18 +22,34 @@ import org.jspecify.annotations.Nullable;
 final class EventContext extends StateTransaction implements ProcessorContext {
   private final LoadedProcessor loaded;
   private final boolean rebuilding;
+
+  /** The node sets or lists the timers of an imported event. */
+  private final boolean reportsTimers;
+
   private EventOutput.@Nullable Builder output;
 
-  EventContext(LoadedProcessor loaded, HostState state, long offset, boolean rebuilding) {
+  EventContext(
+      LoadedProcessor loaded,
+      HostState state,
+      long offset,
+      boolean rebuilding,
+      boolean reportsTimers) {
     super(
         state,
         new UnknownFields(loaded.definition(), loaded.fieldOptions(), /* isMigration= */ false),
         offset);
     this.loaded = loaded;
     this.rebuilding = rebuilding;
+    this.reportsTimers = reportsTimers;
   }
 
   @Nullable EventOutput buildOutput() {
+    if (output != null && reportsTimers && output.getTimerChangesCount() > 0) {
+      return EventOutput.newBuilder()
+          .setSourceOffset(offset)
+          .addAllTimerChanges(output.getTimerChangesList())
+          .build();
+    }
     return output == null || rebuilding ? null : output.setIgnoresState(!hasReadState()).build();
   }
 

@@ -46,6 +46,12 @@ public record LoadedProcessor(
         definition, processor, maxConcurrency, buildId, ownOptions, requiresTimerNames);
   }
 
+  /** {@code wrapper} calls this processor. */
+  public LoadedProcessor withWrapper(Processor wrapper) {
+    return new LoadedProcessor(
+        definition, wrapper, maxConcurrency, buildId, fieldOptions, requiresTimerNames);
+  }
+
   public LoadedProcessor withRequiredTimerNames() {
     return new LoadedProcessor(definition, processor, maxConcurrency, buildId, fieldOptions, true);
   }

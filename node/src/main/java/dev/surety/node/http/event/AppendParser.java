@@ -9,6 +9,7 @@ import dev.surety.protocol.Event;
 import dev.surety.protocol.InputValidator;
 import dev.surety.protocol.InvalidInputException;
 import dev.surety.protocol.Limits;
+import dev.surety.protocol.Traceparent;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.util.AsciiString;
@@ -58,7 +59,7 @@ public final class AppendParser {
   /** W3C Trace Context requires that a malformed header is ignored. */
   private static Map<String, String> readTraceAttributes(HttpHeaders headers) {
     String traceparent = headers.get(TRACEPARENT);
-    if (traceparent == null || !EventAttributes.isTraceparent(traceparent)) {
+    if (traceparent == null || !Traceparent.isValid(traceparent)) {
       return Map.of();
     }
     Map<String, String> attributes = new LinkedHashMap<>();
@@ -129,6 +130,10 @@ public final class AppendParser {
       String headerName = header.getKey().toLowerCase(Locale.ROOT);
       if (headerName.startsWith(HEADER_PREFIX)) {
         String name = headerName.substring(HEADER_PREFIX.length());
+        if (EventAttributes.isTraceAttribute(name)) {
+          event.putAttributes(name, readTraceHeader(headerName));
+          continue;
+        }
         if (!names.add(name)) {
           throw Refusals.createInvalid(headerName, "occurs twice in the request");
         }
@@ -150,7 +155,30 @@ public final class AppendParser {
     return event.setData(JsonEventReader.normalizeData("data", event.getDataContentType(), body));
   }
 
+  /** Returns "" for a header that cannot be decoded. */
+  private String readTraceHeader(String name) {
+    try {
+      return HeaderValues.decodeValue(name, String.join(",", headers.getAll(name)));
+    } catch (InvalidInputException e) {
+      return "";
+    }
+  }
+
+  /** Drops a malformed trace context, which would become a header of a provider's request. */
+  private static void removeInvalidTrace(Event.Builder event) {
+    String traceparent = event.getAttributesOrDefault(Traceparent.NAME, null);
+    String tracestate = event.getAttributesOrDefault(Traceparent.STATE_NAME, null);
+    if (traceparent != null && !Traceparent.isValid(traceparent)) {
+      event.removeAttributes(Traceparent.NAME).removeAttributes(Traceparent.STATE_NAME);
+    } else if (tracestate != null && !EventAttributes.isTracestate(tracestate)) {
+      event.removeAttributes(Traceparent.STATE_NAME);
+    }
+  }
+
   private void addEvent(Event.Builder event) {
+    if (event.getAttributesCount() > 0) {
+      removeInvalidTrace(event);
+    }
     boolean inheritsTrace = !traceAttributes.isEmpty() && !event.containsAttributes("traceparent");
     int count = event.getAttributesCount() + (inheritsTrace ? traceAttributes.size() : 0);
     attributeCount += count;
@@ -158,8 +186,7 @@ public final class AppendParser {
       request.addEvents(inheritsTrace ? addTraceAttributes(event) : event);
       return;
     }
-    InputValidator.validateAttributes(
-        (inheritsTrace ? addTraceAttributes(event.clone()) : event).getAttributesMap());
+    InputValidator.validateAttributes(event.getAttributesMap());
     request.addEvents(
         EncodedAttributes.encodeEvent(
             event, inheritsTrace ? getEncodedTraceAttributes() : ByteString.EMPTY));

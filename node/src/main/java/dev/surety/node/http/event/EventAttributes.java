@@ -1,8 +1,10 @@
 package dev.surety.node.http.event;
 
 import dev.surety.protocol.Event;
+import dev.surety.protocol.Traceparent;
 import java.net.URI;
 import java.net.URISyntaxException;
+import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
 import java.util.regex.Pattern;
@@ -16,10 +18,12 @@ final class EventAttributes {
   private static final Pattern TIMESTAMP =
       Pattern.compile(
           "\\d{4}-\\d\\d-\\d\\d[Tt]\\d\\d:\\d\\d:\\d\\d(\\.\\d+)?([Zz]|[+-]\\d\\d:\\d\\d)");
+
+  /** RFC 3339 allows any precision, and a processor's clock type only nanoseconds. */
+  private static final Pattern EXCESS_DIGITS = Pattern.compile("(\\.\\d{9})\\d+");
+
   private static final Pattern MEDIA_TYPE =
       Pattern.compile("[\\w!#$&^.+-]+/[\\w!#$&^.+-]+ *(;[ -~]*)?");
-  private static final Pattern TRACEPARENT =
-      Pattern.compile("(?!ff)[0-9a-f]{2}-(?!0{32})[0-9a-f]{32}-(?!0{16})[0-9a-f]{16}-[0-9a-f]{2}");
   private static final Pattern TRACESTATE = Pattern.compile("[ -~]{1,512}");
 
   private EventAttributes() {}
@@ -46,8 +50,10 @@ final class EventAttributes {
         event.setDataContentType(MediaTypes.getEssence(value).equals(MediaTypes.JSON) ? "" : value);
       }
       default -> {
-        checkOptionalAttribute(name, value);
-        event.putAttributes(name, value);
+        String stored =
+            name.equals("time") ? EXCESS_DIGITS.matcher(value).replaceFirst("$1") : value;
+        checkOptionalAttribute(name, stored);
+        event.putAttributes(name, stored);
       }
     }
   }
@@ -59,8 +65,9 @@ final class EventAttributes {
     }
   }
 
-  static boolean isTraceparent(String value) {
-    return TRACEPARENT.matcher(value).matches();
+  /** Trace context is optional, so that a malformed one is dropped and refuses no event. */
+  static boolean isTraceAttribute(String name) {
+    return name.equals(Traceparent.NAME) || name.equals(Traceparent.STATE_NAME);
   }
 
   static boolean isTracestate(String value) {
@@ -79,17 +86,6 @@ final class EventAttributes {
       case "subject" -> {
         if (value.isEmpty()) {
           throw Refusals.createInvalid(name, "must not be empty");
-        }
-      }
-      // These two become headers of the provider's request.
-      case "traceparent" -> {
-        if (!isTraceparent(value)) {
-          throw Refusals.createUnexpected(name, "a W3C trace context", value);
-        }
-      }
-      case "tracestate" -> {
-        if (!isTracestate(value)) {
-          throw Refusals.createUnexpected(name, "1 to 512 printable ASCII characters", value);
         }
       }
       default -> {}
@@ -124,7 +120,9 @@ final class EventAttributes {
 
   private static boolean isCalendarTime(String value) {
     try {
-      var unused = OffsetDateTime.parse(value);
+      // Only Instant takes a leap second.
+      var unused =
+          value.startsWith("23:59:60", 11) ? Instant.parse(value) : OffsetDateTime.parse(value);
       return true;
     } catch (DateTimeParseException e) {
       return false;

@@ -49,6 +49,8 @@ final class JsonEventReader {
       JsonToken token = parser.nextToken();
       if (key.equals("data")) {
         dataJson = input.copyValue(key);
+      } else if (token != JsonToken.VALUE_STRING && EventAttributes.isTraceAttribute(key)) {
+        var unused = input.copyValue(key);
       } else if (token != JsonToken.VALUE_NULL) {
         readScalar(key, token);
       }

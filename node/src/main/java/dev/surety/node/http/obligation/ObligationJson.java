@@ -20,10 +20,10 @@ import dev.surety.protocol.StreamRecord;
 import java.io.IOException;
 
 /** Renders an obligation: its request, why it waits, its attempts and evidence, and its outcome. */
-final class ObligationJson {
+public final class ObligationJson {
   private ObligationJson() {}
 
-  static void writeObligation(JsonGenerator json, ObligationView view) throws IOException {
+  public static void writeObligation(JsonGenerator json, ObligationView view) throws IOException {
     writeId(json, "obligation_id", view, true, view.getOffset());
     json.writeStringField("stream", view.getStream());
     json.writeNumberField("offset", view.getOffset());
@@ -87,6 +87,7 @@ final class ObligationJson {
     json.writeStringField("processor", recorded.getProcessorId());
     RecordEvents.writeOrigin(json, recorded);
     json.writeNumberField("source_offset", recorded.getSourceOffset());
+    Json.writeText(json, "source_event_id", recorded.getSourceEventId());
     Json.writeText(json, "tag", request.getTag());
     Json.writeText(json, "supersede_key", request.getSupersedeKey());
     Json.writeText(json, "traceparent", recorded.getTraceparent());

@@ -21,7 +21,9 @@ import dev.surety.protocol.SentEvents;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** Resolves, resubmits and confirms in bulk what a recovery has withheld. */
+/**
+ * Decides in bulk about what a recovery has withheld, and about the timers that imports discard.
+ */
 public final class RecoveryRoutes {
   private static final List<String> COMMON_PARAMETERS =
       List.of("processor", "since", "until", "prefix", "stream", "dry_run", "limit", "page_token");
@@ -36,23 +38,29 @@ public final class RecoveryRoutes {
     List<String> comment = List.of("comment");
     return List.of(
         createRoute(
-            "resolve",
+            "/v1/recovery/resolve",
             BulkAction.BULK_ACTION_RESOLVE,
             List.of("listed_at", "provider"),
             ObligationRoutes.FINDING_FIELDS),
-        createRoute("resubmit", BulkAction.BULK_ACTION_RESUBMIT, List.of("provider"), comment),
         createRoute(
-            "confirm-timers",
+            "/v1/recovery/resubmit", BulkAction.BULK_ACTION_RESUBMIT, List.of("provider"), comment),
+        createRoute(
+            "/v1/recovery/confirm-timers",
             BulkAction.BULK_ACTION_CONFIRM_TIMERS,
             List.of("timer_name"),
+            comment),
+        createRoute(
+            "/v1/timers/restore",
+            BulkAction.BULK_ACTION_RESTORE_TIMERS,
+            List.of("overdue", "timer_name"),
             comment));
   }
 
   private Route createRoute(
-      String name, BulkAction action, List<String> parameters, List<String> bodyFields) {
+      String path, BulkAction action, List<String> parameters, List<String> bodyFields) {
     List<String> query = Stream.concat(parameters.stream(), COMMON_PARAMETERS.stream()).toList();
     return Route.post(
-        "/v1/recovery/" + name,
+        path,
         Access.ADMIN,
         exchange -> {
           query.forEach(parameter -> QueryParameters.getNonEmpty(exchange, parameter));
@@ -86,6 +94,7 @@ public final class RecoveryRoutes {
         BulkRequest.newBuilder()
             .setAction(action)
             .setSelector(selector)
+            .setIncludesOverdue(QueryParameters.parseFlag(exchange, "overdue"))
             .setDryRun(QueryParameters.parseFlag(exchange, "dry_run"));
     if (action == BulkAction.BULK_ACTION_RESOLVE) {
       request.setFinding(ObligationRoutes.parseOutcome(fields));

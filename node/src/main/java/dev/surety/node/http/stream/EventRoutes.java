@@ -28,6 +28,8 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Appends to a stream, reads it, and starts live tails. */
 public final class EventRoutes {
@@ -40,24 +42,35 @@ public final class EventRoutes {
 
   private final ApiContext api;
   private final TenantShares tailShares;
+  private final WaitSlots waitSlots;
   private final Counter appendedEvents;
 
   public EventRoutes(ApiContext api, MeterRegistry registry) {
     this.api = api;
     int tailCount = api.capacity().tailCount();
     tailShares = new TenantShares("live tails", tailCount);
+    waitSlots = new WaitSlots(api, tailShares);
     appendedEvents =
         Counter.builder("surety.appended.events")
             .description("Events that this node acknowledged to clients, repeats included")
             .register(registry);
     Gauge.builder("surety.http.tails", api.tailBudget()::getUsed)
-        .description("Open live tails")
+        .description("Open live tails and waiting requests")
         .register(registry);
   }
 
   public List<Route> listRoutes() {
     return List.of(
-        Route.post(PATH, Access.APPEND, this::appendEvents, "expected_offset", "import"),
+        Route.post(
+            PATH,
+            Access.APPEND,
+            this::appendEvents,
+            "expected_offset",
+            "import",
+            "keep_timers",
+            "wait",
+            "timeout"),
+        new StateRoute(api, waitSlots).createRoute(),
         Route.get(PATH, Access.READ, this::readEvents, "from", "limit"));
   }
 
@@ -78,6 +91,14 @@ public final class EventRoutes {
     String stream = exchange.getStream();
     long expectedOffset = exchange.getLong("expected_offset", -1, 0, MAX_OFFSET);
     boolean imported = QueryParameters.parseFlag(exchange, "import");
+    boolean keepsTimers = QueryParameters.parseFlag(exchange, "keep_timers");
+    if (keepsTimers) {
+      if (!imported) {
+        throw Refusals.createInvalid("keep_timers", "requires import=true");
+      }
+      api.requireThirdVersion("keep_timers");
+    }
+    AppendWait wait = AppendWait.parseWait(api, waitSlots, exchange);
     exchange.addHeader(
         "surety-partition-count", Integer.toString(api.backend().router().getPartitionCount()));
     exchange.readBody(
@@ -88,29 +109,43 @@ public final class EventRoutes {
                 () ->
                     createAppend(
                         stream,
-                        AppendParser.parseAppend(stream, mode, headers, body).setImported(imported),
+                        AppendParser.parseAppend(stream, mode, headers, body)
+                            .setImported(imported)
+                            .setKeepsTimers(keepsTimers),
                         expectedOffset),
-                request -> submitAppend(exchange, request)));
+                request -> submitAppend(exchange, request, wait)));
   }
 
-  private void submitAppend(Exchange exchange, PartitionRequest request) {
+  private void submitAppend(
+      Exchange exchange, PartitionRequest request, @Nullable AppendWait wait) {
+    if (wait == null) {
+      exchange.whenComplete(runAppend(request), response -> sendOffsets(exchange, response));
+    } else {
+      wait.appendAndWait(request.getAppend().getEventsCount(), () -> runAppend(request));
+    }
+  }
+
+  private CompletableFuture<AppendResponse> runAppend(PartitionRequest request) {
     AppendRequest append = request.getAppend();
     if (append.getEventsCount() > 0) {
-      exchange.whenComplete(
-          api.runRequest(request), response -> sendOffsets(exchange, response.getAppend()));
-      return;
+      return api.runRequest(request)
+          .thenApply(
+              response -> {
+                countEvents(response.getAppend());
+                return response.getAppend();
+              });
     }
     // An empty batch stores nothing, so a read of the stream's end decides it.
-    exchange.whenComplete(
-        api.runRequest(request.toBuilder().setRead(ReadRequest.getDefaultInstance()).build()),
-        response -> {
-          long endOffset = response.getRead().getEndOffset();
-          if (append.hasExpectedOffset() && append.getExpectedOffset() != endOffset) {
-            throw new ApiException(
-                409, OffsetConflicts.formatMessage(append.getExpectedOffset(), endOffset));
-          }
-          sendOffsets(exchange, AppendResponse.getDefaultInstance());
-        });
+    return api.runRequest(request.toBuilder().setRead(ReadRequest.getDefaultInstance()).build())
+        .thenApply(
+            response -> {
+              long endOffset = response.getRead().getEndOffset();
+              if (append.hasExpectedOffset() && append.getExpectedOffset() != endOffset) {
+                throw new ApiException(
+                    409, OffsetConflicts.formatMessage(append.getExpectedOffset(), endOffset));
+              }
+              return AppendResponse.getDefaultInstance();
+            });
   }
 
   PartitionRequest createAppend(String stream, AppendRequest.Builder events, long expectedOffset) {
@@ -129,8 +164,7 @@ public final class EventRoutes {
     appendedEvents.increment(response.getOffsetsCount());
   }
 
-  private void sendOffsets(Exchange exchange, AppendResponse response) {
-    countEvents(response);
+  private static void sendOffsets(Exchange exchange, AppendResponse response) {
     var json = new StringBuilder(32).append("{\"offsets\":[");
     for (int index = 0; index < response.getOffsetsCount(); index++) {
       json.append(index == 0 ? "" : ",").append(response.getOffsets(index));

@@ -3,10 +3,8 @@ package dev.surety.node.http.stream;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.protobuf.ByteString;
 import dev.surety.core.processor.Failures;
-import dev.surety.core.record.StoredJson;
 import dev.surety.core.record.WireNames;
 import dev.surety.node.http.ApiContext;
-import dev.surety.node.http.ApiException;
 import dev.surety.node.http.Exchange;
 import dev.surety.node.http.Json;
 import dev.surety.node.http.Listing;
@@ -16,7 +14,6 @@ import dev.surety.node.http.Route.Access;
 import dev.surety.node.http.event.Refusals;
 import dev.surety.node.http.obligation.ObligationRoutes;
 import dev.surety.protocol.Checkpoint;
-import dev.surety.protocol.EncodedStateEntries;
 import dev.surety.protocol.FailureView;
 import dev.surety.protocol.GetStreamRequest;
 import dev.surety.protocol.ListFailuresRequest;
@@ -26,7 +23,6 @@ import dev.surety.protocol.ParkedEvent;
 import dev.surety.protocol.PartitionRequest;
 import dev.surety.protocol.PartitionResponse;
 import dev.surety.protocol.ProcessorFailure;
-import dev.surety.protocol.StateEntry;
 import dev.surety.protocol.StreamHead;
 import dev.surety.protocol.StreamSummary;
 import java.io.IOException;
@@ -129,7 +125,6 @@ public final class StreamRoutes {
             "limit",
             "page_token"),
         Route.get("/v1/streams/{stream}", Access.READ, this::getStream),
-        Route.get(PROCESSOR_PATH + "/state", Access.READ, this::getState),
         Route.post(
             PROCESSOR_PATH + "/retry",
             Access.ADMIN,
@@ -154,27 +149,6 @@ public final class StreamRoutes {
     sendStream(
         exchange,
         PartitionRequest.newBuilder().setGetStream(GetStreamRequest.getDefaultInstance()));
-  }
-
-  private void getState(Exchange exchange) {
-    String processorId = exchange.getParameter("processor");
-    if (api.getMetadata().getConfiguration().getProcessorsList().stream()
-        .noneMatch(processor -> processor.getId().equals(processorId))) {
-      throw new ApiException(
-          404, "processor: " + Refusals.quoteValue(processorId) + " is not registered");
-    }
-    exchange.whenComplete(
-        api.pages().readState(exchange.getStream(), processorId),
-        entries ->
-            exchange.sendPage(
-                EncodedStateEntries.countBytes(entries),
-                json -> {
-                  json.writeObjectFieldStart("state");
-                  for (StateEntry entry : entries) {
-                    StoredJson.writeField(json, entry.getKey(), entry.getValueJson());
-                  }
-                  json.writeEndObject();
-                }));
   }
 
   private void releaseEvent(
@@ -216,6 +190,8 @@ public final class StreamRoutes {
           json.writeStringField("stream", exchange.getStream());
           json.writeNumberField("next_offset", head.getNextOffset());
           json.writeNumberField("open_obligation_count", head.getOpenObligationCount());
+          json.writeNumberField("discarded_timer_count", head.getDiscardedTimerCount());
+          json.writeNumberField("overdue_timer_count", head.getOverdueTimerCount());
           Json.writeObjects(
               json, "processors", head.getCheckpointsList(), StreamRoutes::writeCheckpoint);
         });

@@ -4,8 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.surety.protocol.AppendRequest;
 import dev.surety.protocol.EncodedAttributes;
 import dev.surety.protocol.Event;
+import dev.surety.protocol.InputValidator;
 import dev.surety.protocol.Limits;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
 import io.netty.handler.codec.http.HttpHeaders;
@@ -27,6 +29,60 @@ class AppendParserTest {
 
     assertThat(events.stream().mapToInt(Event::getAttributesCount).sum()).isEqualTo(8);
     assertAttributes(events, Map.of("a", "1", "subject", "s"));
+  }
+
+  @Test
+  void malformedTraceContextIsDroppedAndRefusesNoEvent() {
+    for (String traceparent :
+        List.of(
+            "\"\"", "\"00-" + "0".repeat(32) + "-" + "0".repeat(16) + "-00\"", "\"x\\r\\ny: z\"")) {
+      assertThat(parseAttributes("\"tracestate\":\"a=1\",\"traceparent\":" + traceparent))
+          .isEmpty();
+    }
+    for (String tracestate :
+        List.of("\"\"", "\"" + "a".repeat(513) + "\"", "\"a\\nb\"", "{\"a\":[1]}", "1.5")) {
+      assertThat(
+              parseAttributes(
+                  "\"tracestate\":" + tracestate + ",\"traceparent\":\"" + TRACEPARENT + "\""))
+          .isEqualTo(Map.of("traceparent", TRACEPARENT));
+    }
+    headers
+        .add("ce-specversion", "1.0")
+        .add("ce-source", "s")
+        .add("ce-id", "a")
+        .add("ce-type", "t")
+        .add("ce-traceparent", "%ff")
+        .add("ce-tracestate", "")
+        .add("ce-tracestate", "");
+    assertThat(
+            AppendParser.parseAppend("s", AppendParser.Mode.BINARY, headers, new byte[0])
+                .getEvents(0)
+                .getAttributesMap())
+        .isEmpty();
+  }
+
+  @Test
+  void traceHeadersDoNotCountTowardTheLimitOfAttributes() {
+    headers.add("traceparent", TRACEPARENT);
+
+    assertThat(parseAttributes("\"a\":\"" + "x".repeat(Limits.MAX_ATTRIBUTE_BYTES - 1) + "\""))
+        .containsOnlyKeys("a", "traceparent");
+  }
+
+  @Test
+  void timeCanBeALeapSecondOrFinerThanANanosecond() {
+    assertThat(parseAttributes("\"time\":\"2016-12-31T23:59:60Z\""))
+        .containsEntry("time", "2016-12-31T23:59:60Z");
+    assertThat(parseAttributes("\"time\":\"2027-01-01T00:00:00.123456789012Z\""))
+        .containsEntry("time", "2027-01-01T00:00:00.123456789Z");
+  }
+
+  private Map<String, String> parseAttributes(String fields) {
+    byte[] body = ("{\"id\":\"a\",\"type\":\"t\"," + fields + "}").getBytes(UTF_8);
+    AppendRequest append =
+        AppendParser.parseAppend("s", AppendParser.Mode.PLAIN, headers, body).build();
+    InputValidator.validateAppend("s", append);
+    return append.getEvents(0).getAttributesMap();
   }
 
   @Test
@@ -53,7 +109,8 @@ class AppendParserTest {
     String atLimit = others + '"' + "x".repeat(Limits.MAX_ATTRIBUTE_BYTES - 17) + '"';
     assertThat(parseEvents(1, atLimit)).hasSize(1);
     headers.add("traceparent", TRACEPARENT);
-    assertThatThrownBy(() -> parseEvents(1, atLimit))
+    assertThat(parseEvents(1, atLimit)).hasSize(1);
+    assertThatThrownBy(() -> parseEvents(1, atLimit + ",\"j\":1"))
         .hasMessageContaining("attributes: the limit is 16384 bytes");
   }
 
