@@ -140,9 +140,16 @@ class WaitTest extends OperatorTestBase {
   void deployThatDeclaresAPendingEventIsWaitedFor() {
     deployVersion(2, "a");
     appendEvents("a1", "b1");
+    List<PartitionResponse> responses =
+        startWait(createWait(0).setOffsetRanges(1, 2).setSettled(true));
     deployVersion(3, "a", "b");
-    List<PartitionResponse> responses = startWait(createWait(1).setSettled(true));
-    assertThat(responses).isEmpty();
+    code = (event, output) -> {};
+    failsEvent = event -> event.getType().equals("b");
+    fixture.advanceTime(Duration.ofSeconds(1));
+    answerDelivery();
+    assertThat(responses).as("only the first event is processed").isEmpty();
+    code = OperatorTestBase::recordCharge;
+    failsEvent = event -> false;
 
     runWorker();
 

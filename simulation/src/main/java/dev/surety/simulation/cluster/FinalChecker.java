@@ -80,6 +80,8 @@ final class FinalChecker {
             record);
         missingTimerCount += order.timerMs() >= 0 ? 1 : 0;
         missingEchoCount += order.emitsEcho() ? 1 : 0;
+      } else if (record.getKeepsTimers()) {
+        missingTimerCount += Order.decode(record.getEvent().getData()).timerMs() > 0 ? 1 : 0;
       } else if (record.hasObligationRecorded()
           && !record.getObligationRecorded().hasLineage()
           && !record.getObligationRecorded().hasResubmittedFromOffset()) {

@@ -85,7 +85,8 @@ final class NodeProcess implements Clock {
               timeline.random,
               permits.createSource(grant -> post(0, grant)),
               this::startCall,
-              new Peers(index));
+              new Peers(index),
+              cluster.waits);
       partitions.add(new Partition(index, node.disks.get(index), ports, settings));
     }
     if (recoveryCount > 0 || historyNumber > 0) {

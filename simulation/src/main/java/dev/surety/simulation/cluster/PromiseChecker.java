@@ -113,6 +113,8 @@ final class PromiseChecker {
   private final Map<List<String>, Long> lastEffectOffsets = new HashMap<>();
   private final Map<String, Long> acknowledgedEndOffsets = new HashMap<>();
 
+  private int restoreCount;
+
   PromiseChecker(Scenario scenario, TimeChecker time, boolean comparesWork) {
     this.comparesWork = comparesWork;
     this.time = time;
@@ -265,7 +267,12 @@ final class PromiseChecker {
     }
   }
 
+  int getRestoreCount() {
+    return restoreCount;
+  }
+
   private void restoreLogs(List<List<CommandBatch>> logs, LossListener onLoss) {
+    restoreCount++;
     deploys.clearHistory();
     erasures.startRestore();
     trims.clearHistory();
@@ -451,7 +458,11 @@ final class PromiseChecker {
       long offset = response.getOffsets(index);
       require(
           offset < getRecords(stream).size()
-              && getRecords(stream).get((int) offset).getEvent().equals(request.getEvents(index)),
+              // No client sends a trace context, and a leader that traces adds one.
+              && getRecords(stream).get((int) offset).getEvent().toBuilder()
+                  .removeAttributes("traceparent")
+                  .build()
+                  .equals(request.getEvents(index)),
           "acknowledged event is not at its offset",
           request.getEvents(index).getId());
       require(

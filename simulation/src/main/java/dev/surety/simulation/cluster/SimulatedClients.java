@@ -160,14 +160,21 @@ final class SimulatedClients {
               .setType(SimulatedProcessors.ORDER_TYPE)
               .setData(drawOrder().encode()));
     }
+    builder.setImported(cluster.rerunsEvents && timeline.drawChance(0.15));
     appendToAnyStream(
-        builder.setImported(cluster.rerunsEvents && timeline.drawChance(0.15)).build());
+        builder
+            .setKeepsTimers(
+                builder.getImported() && cluster.waits != null && timeline.drawChance(0.7))
+            .build());
   }
 
   void appendToAnyStream(AppendRequest request) {
     unacknowledged.add(request);
     String stream = timeline.drawItem(STREAMS);
     streamsByAppend.put(request, stream);
+    if (cluster.waits != null) {
+      cluster.waits.recordAppend(stream, request);
+    }
     sendUntilAcknowledged(stream, request);
   }
 
@@ -180,6 +187,9 @@ final class SimulatedClients {
         response -> {
           if (response.hasAppend() && !cluster.drawFault(0.1)) {
             cluster.checker.checkAcknowledgement(stream, append, response.getAppend());
+            if (cluster.waits != null) {
+              cluster.waits.startWaits(this, stream, append, response.getAppend().getOffsets(0));
+            }
             unacknowledged.remove(append);
           } else if (response.getError().getCode() == ErrorCode.ERROR_CODE_ERASED) {
             PromiseChecker.require(

@@ -40,6 +40,9 @@ public final class SimulatedCluster {
   /** Ten million seeds from here trim history, and so do their sums with the other first seeds. */
   public static final long FIRST_RETENTION_SEED = 50_000_000;
 
+  /** From here, for 10,000,000 seeds of each range, clients wait and nodes trace. */
+  public static final long FIRST_WAIT_SEED = 40_000_000;
+
   /** From here to {@link #FIRST_BILLING_SEED}, each seed has an archive, and loses every disk. */
   public static final long FIRST_ARCHIVE_SEED = 800_000_000;
 
@@ -102,6 +105,8 @@ public final class SimulatedCluster {
   final boolean rerunsEvents;
   final boolean erasesStreams;
   final boolean trimsHistory;
+
+  final @Nullable SimulatedWaits waits;
   int permitLeaseMs = IssuerLease.MIN_DURATION_MS;
 
   private final List<SimulatedWorker> workers = new ArrayList<>();
@@ -134,6 +139,8 @@ public final class SimulatedCluster {
     rerunsEvents = seed >= FIRST_RERUN_SEED;
     trimsHistory = SimulatedRetention.isRetentionSeed(seed);
     erasesStreams = SimulatedErasures.isErasureSeed(seed) || (trimsHistory && seed % 13 > 10);
+
+    waits = SimulatedWaits.isWaitSeed(seed) ? new SimulatedWaits(this) : null;
     removesProcessor = seed >= FIRST_REMOVAL_SEED;
     changesDeclarations = seed % 3 == 0;
     boolean sendsEvents =
@@ -484,6 +491,9 @@ public final class SimulatedCluster {
     counts.putAll(checker.archive.counts);
     counts.putAll(checker.erasures.counts);
     counts.putAll(workerFaults.counts);
+    if (waits != null) {
+      counts.putAll(waits.counts);
+    }
     counts.putAll(checker.sentEvents.counts);
     for (String stream : SimulatedClients.STREAMS) {
       for (var record : checker.getRecords(stream)) {
