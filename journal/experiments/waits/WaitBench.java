@@ -84,8 +84,9 @@ public class WaitBench {
     try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
       for (int index = 0; index < 10_000; index++) {
         String path = "/v1/streams/w" + prefix + "-" + index % streamCount + "/events?wait=settled&timeout=60s";
+        int nodePort = port + index % 3; // With 20,000 descriptors, one node holds 3,708.
         threads.submit(() -> {
-          try (var client = new Connection()) {
+          try (var client = new Connection(nodePort)) {
             require(client.send("POST", path, createEvents("delayed", 1)), "\"fulfilled\"");
             return doneCount.incrementAndGet();
           }
@@ -202,10 +203,16 @@ public class WaitBench {
   }
 
   static final class Connection implements AutoCloseable {
-    final Socket socket = new Socket("127.0.0.1", port);
-    final InputStream input = new BufferedInputStream(socket.getInputStream(), 2048);
+    final Socket socket;
+    final InputStream input;
 
     Connection() throws IOException {
+      this(port);
+    }
+
+    Connection(int nodePort) throws IOException {
+      socket = new Socket("127.0.0.1", nodePort);
+      input = new BufferedInputStream(socket.getInputStream(), 2048);
       socket.setTcpNoDelay(true);
     }
 

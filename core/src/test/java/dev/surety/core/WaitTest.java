@@ -18,6 +18,7 @@ import dev.surety.protocol.Event;
 import dev.surety.protocol.EvidenceKind;
 import dev.surety.protocol.PartitionRequest;
 import dev.surety.protocol.PartitionResponse;
+import dev.surety.protocol.StartPosition;
 import dev.surety.protocol.TimerChange;
 import dev.surety.protocol.WaitRequest;
 import dev.surety.protocol.WaitResponse;
@@ -188,6 +189,22 @@ class WaitTest extends OperatorTestBase {
     assertThat(responses).isEmpty();
 
     answerDelivery();
+
+    assertThat(getOnlyResult(responses).getStatus()).isEqualTo(WAIT_STATUS_COMPLETE);
+  }
+
+  @Test
+  void stateWaitOutlastsTheRegistrationOfItsProcessor() {
+    appendEvents("a1");
+    answerDelivery();
+    List<PartitionResponse> responses = startWait(createWait(0).setStateProcessorId("late"));
+    fixture.configure(
+        next ->
+            next.addProcessors(
+                PartitionFixture.createProcessor("late", StartPosition.START_POSITION_EARLIEST)));
+    assertThat(responses).isEmpty();
+
+    runWorker();
 
     assertThat(getOnlyResult(responses).getStatus()).isEqualTo(WAIT_STATUS_COMPLETE);
   }

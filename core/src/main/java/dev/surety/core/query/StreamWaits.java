@@ -167,6 +167,13 @@ final class StreamWaits {
     if (state.isRemoved(processorId)) {
       return head.getNextOffset();
     }
+    // The registration of a processor can reach the node that has the request before this
+    // partition.
+    if (checkpoint.getProcessorId().isEmpty()
+        && state.getConfiguration().getProcessorsList().stream()
+            .noneMatch(each -> each.getId().equals(processorId))) {
+      return 0;
+    }
     return checkpoint.getCursor() < checkpoint.getRebuildUntilOffset()
         ? 0
         : Checkpoints.getNextOffset(head, checkpoint);

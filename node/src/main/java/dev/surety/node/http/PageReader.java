@@ -28,8 +28,9 @@ public final class PageReader {
    * A processor's state.
    *
    * @param nextOffset the first event that it lacks
+   * @param cursor the same, if the processor is removed
    */
-  public record State(List<StateEntry> entries, long nextOffset) {}
+  public record State(List<StateEntry> entries, long nextOffset, long cursor) {}
 
   public static final int SMALL_PAGE_BYTES = 32 << 10;
 
@@ -129,7 +130,8 @@ public final class PageReader {
         key.isEmpty()
             ? entries
             : entries.stream().filter(entry -> entry.getKey().equals(key)).toList(),
-        Checkpoints.getNextOffset(head, checkpoint));
+        Checkpoints.getNextOffset(head, checkpoint),
+        checkpoint.getCursor());
   }
 
   /** A read that waited for the merge itself would hold its share of {@link #largeReads}. */

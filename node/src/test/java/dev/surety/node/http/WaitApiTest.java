@@ -13,6 +13,8 @@ import dev.surety.client.WaitResult;
 import dev.surety.core.query.Responses;
 import dev.surety.protocol.ErrorCode;
 import dev.surety.protocol.PartitionResponse;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -20,6 +22,7 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class WaitApiTest extends NodeTestBase {
   private static final Duration TIMEOUT = Duration.ofSeconds(50);
@@ -77,6 +80,28 @@ class WaitApiTest extends NodeTestBase {
     assertThat(
             api.get("/v1/streams/state/processors/scripted/state?key=absent").json().get("state"))
         .isEmpty();
+  }
+
+  @Test
+  void stateOfARemovedProcessorLacksTheLaterEvents(@TempDir Path directory) throws Exception {
+    try (var other = new TestNode(directory)) {
+      other.api.post("/v1/streams/s" + SETTLED, createEffect("a", "applied")).json();
+      other.getContext().workers().removeWorker(other);
+      TestNode.waitUntil(
+          "the processor is removed",
+          () ->
+              other.api.send("DELETE", "/v1/processors/scripted", BodyPublishers.noBody()).status()
+                  == 200);
+      long offset =
+          other.api.append("s", createEffect("b", "applied")).json().at("/offsets/0").asLong();
+
+      JsonNode problem =
+          other
+              .api
+              .get("/v1/streams/s/processors/scripted/state?min_offset=" + offset)
+              .problem(412);
+      assertThat(problem.get("next_offset").asLong()).isEqualTo(1);
+    }
   }
 
   @Test

@@ -67,12 +67,19 @@ final class StateRoute {
     exchange.whenComplete(
         api.pages().readState(exchange.getStream(), processorId, key),
         state -> {
-          if (state.nextOffset() <= minOffset) {
+          // No event is pending for a removed processor, although its state lacks the later ones.
+          boolean isRemoved =
+              api.getMetadata()
+                  .getConfiguration()
+                  .getRemovedProcessorIdsList()
+                  .contains(processorId);
+          long nextOffset = isRemoved ? state.cursor() : state.nextOffset();
+          if (nextOffset <= minOffset) {
             throw new ApiException(
                     412,
                     "min_offset: the state does not include offset %d yet; its next_offset is %d"
-                        .formatted(minOffset, state.nextOffset()))
-                .withNextOffset(state.nextOffset());
+                        .formatted(minOffset, nextOffset))
+                .withNextOffset(nextOffset);
           }
           exchange.sendPage(
               EncodedStateEntries.countBytes(state.entries()),
@@ -82,7 +89,7 @@ final class StateRoute {
                   StoredJson.writeField(json, entry.getKey(), entry.getValueJson());
                 }
                 json.writeEndObject();
-                json.writeNumberField("next_offset", state.nextOffset());
+                json.writeNumberField("next_offset", nextOffset);
               });
         });
   }
