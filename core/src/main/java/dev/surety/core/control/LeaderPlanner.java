@@ -38,6 +38,11 @@ final class LeaderPlanner {
   /** A node whose leaders each take less of the time is no bottleneck. */
   private static final double MIN_BOTTLENECK_SHARE = 0.1;
 
+  /**
+   * A new leader serves nothing until its replay ends, at 2 MB/s in a JVM that has just started.
+   */
+  private static final long MAX_REPLAY_BYTES = 256 << 10;
+
   /** Covers the noise of the busy shares. */
   private static final double MIN_RELIEF_RATIO = 1.1;
 
@@ -275,7 +280,10 @@ final class LeaderPlanner {
           observed.getNode(id).getControl().getProviderUnverified()
               && observed.getNode(id).getReplicasList().stream()
                   .anyMatch(ReplicaStatus::getLeading);
-      return health.isSteady(id, nowNs) && !awaitsCall;
+      boolean isReplaying =
+          observed.getNode(id).getReplicasList().stream()
+              .anyMatch(replica -> replica.getReplayBytes() > MAX_REPLAY_BYTES);
+      return health.isSteady(id, nowNs) && !awaitsCall && !isReplaying;
     }
 
     private boolean canLead(String id, int group) {

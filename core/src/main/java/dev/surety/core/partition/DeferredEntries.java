@@ -76,6 +76,13 @@ public final class DeferredEntries {
     }
   }
 
+  /**
+   * Returns the size of the entries that it has to apply itself, instead of waiting for changes.
+   */
+  public long getReplayBytes() {
+    return mustReplay() ? deferredBytes : 0;
+  }
+
   public void addChanges(FlushedChanges changes) {
     expectsChanges = true;
     waitingChanges.addLast(changes);
@@ -115,7 +122,7 @@ public final class DeferredEntries {
       }
       expectsChanges &= nowNs < entries.getFirst().deadlineNs();
       FlushedChanges changes = waitingChanges.peekFirst();
-      if (!expectsChanges || (changes != null && !startsAtAppliedIndex(changes))) {
+      if (mustReplay()) {
         applyFirstEntry();
       } else if (changes == null || changes.getAppliedIndex() > getLastIndex()) {
         return entries.getFirst().deadlineNs();
@@ -123,6 +130,11 @@ public final class DeferredEntries {
         installChanges(waitingChanges.removeFirst());
       }
     }
+  }
+
+  private boolean mustReplay() {
+    FlushedChanges changes = waitingChanges.peekFirst();
+    return !expectsChanges || (changes != null && !startsAtAppliedIndex(changes));
   }
 
   private boolean startsAtAppliedIndex(FlushedChanges changes) {

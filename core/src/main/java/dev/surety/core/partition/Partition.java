@@ -100,6 +100,11 @@ public final class Partition {
     return deferred.getLastIndex();
   }
 
+  /** Returns the size of the received entries that this follower is behind in applying. */
+  public long getReplayBytes() {
+    return deferred.getReplayBytes();
+  }
+
   /** Takes an encoded CommandBatch that was committed in another leader's term. */
   public void deferBatch(long logIndex, ByteString batch) {
     if (logIndex > getReceivedIndex()) {

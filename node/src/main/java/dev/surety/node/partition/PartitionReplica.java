@@ -67,6 +67,7 @@ final class PartitionReplica implements ScrubbedReplica, PurgedReplica {
   private final AtomicBoolean isUploadRequested = new AtomicBoolean();
   private volatile @Nullable RocksStore store;
   private volatile long receivedIndex;
+  private volatile long replayBytes;
   private volatile long configurationVersion;
   private volatile ErasureProgress erasures = ErasureProgress.getDefaultInstance();
   private volatile long leadingTerm;
@@ -179,6 +180,7 @@ final class PartitionReplica implements ScrubbedReplica, PurgedReplica {
         .setPurgeGeneration(erasures.getGeneration())
         .setRewrittenGeneration(
             current == null ? 0 : current.getRewriter().getRewrittenGeneration())
+        .setReplayBytes(replayBytes)
         .setStoredBytes(current == null ? 0 : current.getStoredBytes());
   }
 
@@ -349,6 +351,7 @@ final class PartitionReplica implements ScrubbedReplica, PurgedReplica {
 
   /** Called on the partition's thread after each burst of tasks. */
   void recordProgress(Partition partition) {
+    replayBytes = partition.getReplayBytes();
     receivedIndex = partition.getReceivedIndex();
     erasures = partition.getState().getErasures().getProgress();
     long version = partition.getConfiguration().getVersion();
