@@ -411,6 +411,17 @@ test('an unreachable node has unknown figures, and makes the workers a lower bou
     assert.match(await page.locator('.tiles').innerText(), /Workers\s+at least 1/);
   }));
 
+test('zones are listed, with a warning for one that holds a majority', () =>
+  usePage(async (page) => {
+    await getPanel(page, 'Processors').getByText('charge', { exact: true }).waitFor();
+    const counts = { reachable_node_count: 1, replica_count: 24, leader_count: 4, majority_group_count: 13 };
+    const zones = [{ name: '<b>east</b>', nodes: ['node-1', 'node-2'], ...counts }];
+    const warnings = ["Zone '<b>east</b>' holds most replicas"];
+    await rewriteResponse(page, '/v1/cluster', (body) => JSON.stringify({ ...JSON.parse(body), zones, warnings }));
+    await page.getByRole('row', { name: '<b>east</b> node-1, node-2 1 of 2 4 of 24 13' }).waitFor();
+    assert.equal(await page.locator('p.warning', { hasText: 'holds most replicas' }).innerText(), warnings[0]);
+  }));
+
 /** Answers each request for `path` with its present response, as `change` rewrites it. */
 async function rewriteResponse(page: Page, path: string, change: (body: string) => string): Promise<void> {
   const response = await fetch(fixture.url + path, { headers: { authorization: `Bearer ${TOKEN}` } });

@@ -74,6 +74,16 @@ class HarnessIT {
   }
 
   @Test
+  void fiveReplicasResumeWithoutTwoNodes() throws IOException {
+    JsonNode report =
+        runCommand("bench", "two-node-kill", "--streams=200", "--rate=50", "--seconds=2");
+
+    assertThat(report.required("violations").asLong()).isZero();
+    assertThat(report.required("resume_max_ms").asDouble()).isPositive();
+    assertThat(report.required("repair_ms").asDouble()).isPositive();
+  }
+
+  @Test
   void latencyRunsOverTls() throws IOException {
     JsonNode report =
         runCommand("bench", "latency", "--tls", "--streams=200", "--rate=50", "--seconds=5");
