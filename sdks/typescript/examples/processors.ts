@@ -9,7 +9,14 @@ const EVENT_COUNT = defineStateKey('event_count', z.int());
 const PADDING = defineStateKey('padding', z.string());
 
 const Effects = z.array(
-  z.object({ provider: z.string(), target: z.string(), payload: z.unknown().optional(), ttl_ms: z.int().nullish() }),
+  z.object({
+    provider: z.string(),
+    target: z.string(),
+    payload: z.unknown().optional(),
+    ttl_ms: z.int().nullish(),
+    account: z.string().nullish(),
+    operation: z.string().nullish(),
+  }),
 );
 
 function incrementEventCount(context: ProcessorContext): number {
@@ -19,12 +26,14 @@ function incrementEventCount(context: ProcessorContext): number {
 }
 
 function recordEffects(effects: z.infer<typeof Effects>, event: Event, eventCount: number, context: ProcessorContext) {
-  for (const { provider, target, payload = null, ttl_ms } of effects) {
+  for (const { provider, target, payload = null, ttl_ms, account, operation } of effects) {
     context.recordObligation({
       provider,
       target,
       payload: { event_id: event.id, event_count: eventCount, payload },
       ttlMs: ttl_ms ?? undefined,
+      account: account ?? undefined,
+      operation: operation ?? undefined,
     });
   }
 }

@@ -78,6 +78,15 @@ test('an unknown outcome is followed by the finding of an operator', async () =>
   assert.equal((await kit.getFindings('a')).length, 1);
 });
 
+test('a repeatable provider gets a call again after a lost response', async () => {
+  const kit = await ProcessorTestKit.create([createProcessor((_, context) => context.recordObligation(CHARGE))]);
+  const payments = await kit.addProvider('payments', { repeatable: true, requestLifetimeMs: 60_000 });
+  await payments.enqueueReplies({ kind: 'applied', lost: 'response' });
+  await kit.append('a', REQUEST);
+  await kit.advanceTime(600_000);
+  assert.deepEqual([(await kit.getOutcomes('a'))[0]?.kind, (await payments.getEffects()).length], ['fulfilled', 2]);
+});
+
 test('a sent event arrives once, with its source stream', async () => {
   const kit = await ProcessorTestKit.create([
     createProcessor((event, context) => {

@@ -25,6 +25,7 @@ export interface Contract {
   enforcesDeadline?: boolean;
   cachesErrors?: boolean;
   prepare?: boolean;
+  repeatable?: boolean;
 }
 
 /** A side effect that a fake provider has applied. */
@@ -54,6 +55,7 @@ const CONTRACT_PROPERTIES = [
   'enforcesDeadline',
   'cachesErrors',
   'prepare',
+  'repeatable',
 ];
 
 export function formatContract(contract: Contract): object {

@@ -171,6 +171,7 @@ public final class TestKitServer {
             .abort(fields.path("abort").asBoolean())
             .enforcesDeadline(fields.path("enforces_deadline").asBoolean())
             .cachesErrors(fields.path("caches_errors").asBoolean())
+            .repeatable(fields.path("repeatable").asBoolean())
             .prepare(fields.path("prepare").asBoolean());
     findDuration(fields, "key_retention_ms").ifPresent(contract::keyRetention);
     findDuration(fields, "lookup_lag_ms").ifPresent(contract::lookupLag);
