@@ -108,6 +108,9 @@ def run_phase(name: str, action: Callable[[], dict[str, float]]) -> None:
         "append_p50_ms": latencies_ms[len(latencies_ms) // 2],
         "append_p99_ms": latencies_ms[len(latencies_ms) * 99 // 100],
         "append_max_ms": latencies_ms[-1],
+        "seconds_with_100_ms": sorted(
+            {int(index * PROBE_INTERVAL_S) for index, probe in enumerate(probes) if probe.result() >= 100}
+        ),
     }
     print(json.dumps(result), flush=True)
 

@@ -8,6 +8,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.surety.protocol.ArchiveConfiguration;
 import dev.surety.protocol.Cause;
 import dev.surety.protocol.Contract;
 import dev.surety.protocol.Delivery;
@@ -19,6 +20,8 @@ import dev.surety.protocol.ErasurePage;
 import dev.surety.protocol.Event;
 import dev.surety.protocol.EvidenceKind;
 import dev.surety.protocol.ListErasuresRequest;
+import dev.surety.protocol.ListObligationsRequest;
+import dev.surety.protocol.ObligationFilter;
 import dev.surety.protocol.ObligationView;
 import dev.surety.protocol.OperatorRequest;
 import dev.surety.protocol.PartitionRequest;
@@ -102,6 +105,23 @@ class ErasureTest {
   }
 
   @Test
+  void replyWaitsForTheArchive() {
+    fixture.configure(
+        configuration ->
+            configuration.setArchive(ArchiveConfiguration.newBuilder().setBarrier(true)));
+    fixture.processor = event -> List.of();
+    fixture.append(STREAM, createEvent("1", "target"));
+    fixture.uploadsStalled = true;
+    List<PartitionResponse> responses = new ArrayList<>();
+    fixture.partition.handleRequest(createErasure(false).build(), responses::add);
+    fixture.runUntilIdle();
+    assertThat(responses).isEmpty();
+
+    fixture.uploadLog();
+    assertThat(responses.getFirst().hasErasure()).isTrue();
+  }
+
+  @Test
   void openObligationPreventsEvenAForcedErasure() {
     fixture.permitsAvailable = false;
     fixture.append(STREAM, createEvent("1", "target"));
@@ -136,6 +156,29 @@ class ErasureTest {
     var statistics = fixture.getStatistics().getProvidersOrThrow(PartitionFixture.PROVIDER);
     assertThat(statistics.getCounts().getOutcomeUnknownCount()).isZero();
     assertThat(findStoredText(STREAM)).isEmpty();
+  }
+
+  @Test
+  void listingsOmitAStreamWhoseKeysAreNotDeletedYet() {
+    fixture = new PartitionFixture(Contract.getDefaultInstance());
+    fixture.provider = call -> EvidenceKind.EVIDENCE_KIND_UNKNOWN;
+    fixture.append(STREAM, createEvent("unknown", "target"));
+    fixture.advanceTime(Duration.ofMinutes(5));
+    fixture.processor = event -> List.of();
+    for (int start = 0; start < 3000; start += 100) {
+      fixture.append(STREAM, createEvents(start, 100));
+    }
+    PartitionRequest.Builder listing =
+        PartitionRequest.newBuilder()
+            .setListObligations(
+                ListObligationsRequest.newBuilder()
+                    .setFilter(ObligationFilter.OBLIGATION_FILTER_OUTCOME_UNKNOWN)
+                    .setLimit(10));
+    assertThat(fixture.send(listing).getObligations().getObligationsCount()).isOne();
+
+    eraseStream(true);
+    assertThat(findStoredText(STREAM)).contains('u');
+    assertThat(fixture.send(listing).getObligations().getObligationsList()).isEmpty();
   }
 
   @Test

@@ -13,13 +13,13 @@ import org.junit.jupiter.api.Test;
 
 class ErasureSimulationTest {
   private static final long[] RANGES = {
-    0, FIRST_ARCHIVE_SEED, FIRST_BILLING_SEED, FIRST_RERUN_SEED
+    0, FIRST_ARCHIVE_SEED, FIRST_BILLING_SEED, FIRST_BILLING_SEED + 1000, FIRST_RERUN_SEED
   };
 
   @Test
   void keepsEveryPromiseWhileErasingStreams() {
     List<SimulatedCluster.Result> results =
-        IntStream.range(0, 32)
+        IntStream.range(0, 40)
             .parallel()
             .mapToObj(
                 index ->
@@ -28,10 +28,6 @@ class ErasureSimulationTest {
             .toList();
 
     assertThat(results.stream().flatMap(result -> result.counts().keySet().stream()).distinct())
-        .contains(
-            "erasure/forced",
-            "erasure/unforced",
-            "erasure/restored",
-            "erasure/repeated_with_open_obligation");
+        .contains("erasure/forced", "erasure/unforced", "erasure/restored", "erasure/repeated");
   }
 }

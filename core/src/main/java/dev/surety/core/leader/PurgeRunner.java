@@ -15,15 +15,21 @@ public final class PurgeRunner {
   }
 
   public void advancePurge() {
-    if (!isWaiting
-        && context.state().getErasures().hasPendingWork()
-        && !context.batcher().hasFullBatch()) {
-      isWaiting = true;
+    if (isWaiting || !context.state().getErasures().hasPendingWork()) {
+      return;
+    }
+    isWaiting = true;
+    // Deletions are applied faster than they are written, and a full write queue stops the log.
+    if (context.state().store.isWriting() || context.batcher().hasFullBatch()) {
+      scheduleNextStep();
+    } else {
       context
           .batcher()
-          .submit(
-              Command.newBuilder().setAdvancePurge(true),
-              result -> context.scheduleAfter(STEP_INTERVAL_MS, () -> isWaiting = false));
+          .submit(Command.newBuilder().setAdvancePurge(true), result -> scheduleNextStep());
     }
+  }
+
+  private void scheduleNextStep() {
+    context.scheduleAfter(STEP_INTERVAL_MS, () -> isWaiting = false);
   }
 }

@@ -118,6 +118,11 @@ public final class BufferedStore {
     return getUnwrittenBytes() >= memory.getSpillBytes();
   }
 
+  /** Whether the base store is still writing a flush. */
+  public boolean isWriting() {
+    return getUnwrittenBytes() > 0;
+  }
+
   public <T extends MessageLite> @Nullable T get(Key key, Parser<T> parser) {
     Change change = findChange(key);
     if (change != null) {

@@ -132,6 +132,9 @@ final class ErasureChecker {
               ErasurePage.newBuilder().addErasures(erasure).build(),
               (first, second) -> first.toBuilder().mergeFrom(second).build());
           StreamHead head = getState.apply(stream).getHead(new StreamKeys(stream));
+          if (head.getNextOffset() > 0) {
+            counts.merge("erasure/repeated", 1L, Long::sum);
+          }
           if (head.getOpenObligationCount() > 0) {
             counts.merge("erasure/repeated_with_open_obligation", 1L, Long::sum);
           }

@@ -50,6 +50,11 @@ record Detector(String searchMethod, String argument, List<Path> additionalClass
     return new Detector("simulateSentEvents", violationPattern, List.of());
   }
 
+  /** As {@link #simulate}, with the seeds that erase streams. */
+  static Detector simulateErasures(String violationPattern) {
+    return new Detector("simulateErasureSeeds", violationPattern, List.of());
+  }
+
   /** As {@link #simulate}, with the seeds that run the billing processor. */
   static Detector simulateBilling(String violationPattern) {
     return new Detector("simulateBillingSeeds", violationPattern, List.of());

@@ -74,6 +74,19 @@ public final class ViolationSearch {
     return searchSeeds(index -> SimulatedCluster.runSeed(firstSeed + index), violationPattern);
   }
 
+  /** Takes turns between restores to an earlier time and the loss of every disk. */
+  public static boolean simulateErasureSeeds(String violationPattern) {
+    return searchSeeds(
+        index ->
+            SimulatedCluster.runSeed(
+                SimulatedCluster.FIRST_ERASURE_SEED
+                    + (index % 2 == 0
+                        ? SimulatedCluster.FIRST_BILLING_SEED
+                        : SimulatedCluster.FIRST_ARCHIVE_SEED)
+                    + index / 2),
+        violationPattern);
+  }
+
   public static boolean simulateConsensus(String violationPattern) {
     return searchSeeds(ConsensusSimulation::runSeed, violationPattern);
   }
