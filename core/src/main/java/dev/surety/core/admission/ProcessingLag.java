@@ -12,7 +12,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Measures the time from an event to the first attempt of its obligation, where fewer appends would
- * shorten it. A wait for a provider's declared limit does not count. Work that does not finish, as
+ * shorten it. A wait for a provider's declared limit or for an upload does not count. Work that does not finish, as
  * during a deploy, a pause or an outage, gives no sample, and its backlog is tolerated afterwards.
  * See journal/overload.md.
  */
@@ -110,7 +110,7 @@ final class ProcessingLag {
         || obligation.getHistory().getAttemptsCount() != 1) {
       return;
     }
-    long lagMs = obligation.getHistory().getAttempts(0).getStartedAtMs() - dueAtMs;
+    long lagMs = obligation.getHistory().getAttempts(0).getStartedAtMs() - dueAtMs - context.barrier().getUsualWaitMs();
     if (lagMs > lateMs
         && lateStreams.size() < appendCount + MIN_LATE_STREAM_COUNT
         && !hasDeclaredLimit(context.state().getCurrentProvider(obligation.getProvider()))

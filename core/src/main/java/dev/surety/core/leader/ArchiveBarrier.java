@@ -57,6 +57,7 @@ public final class ArchiveBarrier {
 
   private long seenUploadStartNs = Long.MIN_VALUE;
   private long seenIndex;
+  private long uploadIntervalNs;
   private long measuredSinceNs;
   private long nextEpochNs = Long.MIN_VALUE;
   private boolean closed;
@@ -102,6 +103,14 @@ public final class ArchiveBarrier {
     return getLeaseEndNs() > clock.getMonotonicNs() + MIN_REMAINING_LEASE_NS;
   }
 
+  /**
+   * Returns how long an attempt may wait for the archive at any load: for the upload in progress,
+   * and for its own. Zero without a barrier.
+   */
+  public long getUsualWaitMs() {
+    return state.hasBarrier() ? 2 * NANOSECONDS.toMillis(uploadIntervalNs) : 0;
+  }
+
   /** Whether work has waited so long that more reservations would only add doubts to a restore. */
   public boolean isStalled() {
     return !waiters.isEmpty() && clock.getMonotonicNs() - lastProgressNs >= STALL_NS;
@@ -132,6 +141,9 @@ public final class ArchiveBarrier {
     long archivedIndex = log.getArchivedIndex();
     if (state.hasBarrier() && uploadStartNs == seenUploadStartNs && archivedIndex == seenIndex) {
       return;
+    }
+    if (uploadStartNs != seenUploadStartNs && seenUploadStartNs != Long.MIN_VALUE) {
+      uploadIntervalNs = Math.clamp(uploadStartNs - seenUploadStartNs, 0, STALL_NS);
     }
     seenUploadStartNs = uploadStartNs;
     seenIndex = archivedIndex;

@@ -237,6 +237,7 @@ final class CallRunner {
                 : call.permit()::tryStart);
     call.lane().pendingCount++;
     call.lane().group.inFlightCount++;
+    call.lane().group.callMeter.recordEvent(context.getMonotonicNs());
     String key = record.getObligationRecorded().getIdempotencyKey();
     boolean reusesKey = record.getObligationRecorded().getKeyReuseCount() > 0;
     String operation = record.getObligationRecorded().getRequest().getOperation();

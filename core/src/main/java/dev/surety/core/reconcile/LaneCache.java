@@ -233,9 +233,12 @@ final class LaneCache {
     }
   }
 
-  boolean hasPermitWait(String provider) {
+  /** Whether the lanes that wait for a permit outnumber the calls of the last half second. */
+  boolean hasLongQueue(String provider) {
     ProviderLanes group = groups.get(provider);
-    return group != null && group.permitWaitCount > 0;
+    return group != null
+        && group.permitWaitCount > 0
+        && 2 * group.permitWaitCount > group.callMeter.getEventsPerSecond(context.getMonotonicNs());
   }
 
   boolean hasCallInFlight() {

@@ -1,11 +1,13 @@
 package dev.surety.core.reconcile;
 
 import dev.surety.core.schedule.LatencyEstimate;
+import dev.surety.core.schedule.RateMeter;
 
 /** Counts the lanes of one provider in a leader's cache. */
 final class ProviderLanes {
   final String provider;
   final LatencyEstimate latency = new LatencyEstimate();
+  final RateMeter callMeter = new RateMeter();
   int laneCount;
 
   /** The least {@link Lane#dueAtMs}, as of its last update. */

@@ -23,7 +23,7 @@ import java.util.Map;
 
 /**
  * Decides when to reserve obligations, and holds their lanes until the archive has that. A restore
- * doubts whatever is reserved, so a lane reserves only when its provider has no queue or it has a
+ * doubts whatever is reserved, so a lane reserves only when its provider has a short queue or it has a
  * permit.
  */
 final class SendReserver {
@@ -80,7 +80,7 @@ final class SendReserver {
       for (ObligationRequest request : output.getObligationsList()) {
         if (state.findProvider(request.getProvider()) != null
             && !SentEvents.isProvider(request.getProvider())
-            && !lanes.hasPermitWait(request.getProvider())
+            && !lanes.hasLongQueue(request.getProvider())
             && context.hasCredentials(request.getProvider(), request.getAccount())) {
           counts.merge(
               new Destination(request.getProvider(), request.getTarget(), request.getAccount()),

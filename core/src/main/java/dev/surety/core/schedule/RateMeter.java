@@ -1,26 +1,26 @@
 package dev.surety.core.schedule;
 
 /** Estimates the events of the last second from the counts of two consecutive seconds. */
-final class RateMeter {
+public final class RateMeter {
   static final long HISTORY_NS = 2 * Timing.SECOND_NS;
 
   private long second;
   private int currentCount;
   private int previousCount;
 
-  void recordEvent(long nowNs) {
+  public void recordEvent(long nowNs) {
     advanceTo(nowNs);
     currentCount++;
   }
 
-  double getEventsPerSecond(long nowNs) {
+  public double getEventsPerSecond(long nowNs) {
     advanceTo(nowNs);
-    double elapsedFraction = (double) (nowNs % Timing.SECOND_NS) / Timing.SECOND_NS;
+    double elapsedFraction = (double) Math.floorMod(nowNs, Timing.SECOND_NS) / Timing.SECOND_NS;
     return currentCount + previousCount * (1 - elapsedFraction);
   }
 
   private void advanceTo(long nowNs) {
-    long nowSecond = nowNs / Timing.SECOND_NS;
+    long nowSecond = Math.floorDiv(nowNs, Timing.SECOND_NS);
     if (nowSecond != second) {
       previousCount = nowSecond == second + 1 ? currentCount : 0;
       currentCount = 0;
