@@ -16,10 +16,16 @@ final class DefaultPermitLimit {
   /** One stalled commit delays every permit, and so raises the limit by this fraction. */
   private static final double STEP_PER_CALL = 0.125;
 
+  /** Applies once more calls than there are permits were delayed, which no single stall causes. */
+  private static final double FAST_STEP_PER_CALL = 1;
+
   /** More permits would lengthen the wait for a connection, until calls miss their send lease. */
   private static final long MAX_WAIT_NS = 300 * Timing.MILLISECOND_NS;
 
   private double permitCount = MIN_PERMIT_COUNT;
+
+  /** Falls twice as fast as it rises, so that it is near zero while the limit is in balance. */
+  private int delayedCallCount;
 
   /**
    * @param waitNs from the commit until the call had a connection
@@ -27,7 +33,9 @@ final class DefaultPermitLimit {
   void recordCall(long commitNs, long waitNs, long callNs) {
     boolean grows =
         waitNs < MAX_WAIT_NS && commitNs + waitNs > callNs * (permitCount / MIN_PERMIT_COUNT);
-    double step = grows ? STEP_PER_CALL : -STEP_PER_CALL;
+    delayedCallCount = Math.clamp(delayedCallCount + (grows ? 1 : -2), 0, MAX_PERMIT_COUNT);
+    double growthStep = delayedCallCount > permitCount ? FAST_STEP_PER_CALL : STEP_PER_CALL;
+    double step = grows ? growthStep : -STEP_PER_CALL;
     permitCount = Math.clamp(permitCount + step, MIN_PERMIT_COUNT, MAX_PERMIT_COUNT);
   }
 
