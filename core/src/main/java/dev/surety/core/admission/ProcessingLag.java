@@ -12,9 +12,9 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Measures the time from an event to the first attempt of its obligation, where fewer appends would
- * shorten it. A wait for a provider's declared limit or for an upload does not count. Work that does not finish, as
- * during a deploy, a pause or an outage, gives no sample, and its backlog is tolerated afterwards.
- * See journal/overload.md.
+ * shorten it. A wait for a provider's declared limit or for an upload does not count. Work that
+ * does not finish, as during a deploy, a pause or an outage, gives no sample, and its backlog is
+ * tolerated afterwards. See journal/overload.md.
  */
 final class ProcessingLag {
   /** An attempt is late if it starts this long, and this many log rounds, after its event. */
@@ -110,7 +110,10 @@ final class ProcessingLag {
         || obligation.getHistory().getAttemptsCount() != 1) {
       return;
     }
-    long lagMs = obligation.getHistory().getAttempts(0).getStartedAtMs() - dueAtMs - context.barrier().getUsualWaitMs();
+    long lagMs =
+        obligation.getHistory().getAttempts(0).getStartedAtMs()
+            - dueAtMs
+            - context.barrier().getUsualWaitMs();
     if (lagMs > lateMs
         && lateStreams.size() < appendCount + MIN_LATE_STREAM_COUNT
         && !hasDeclaredLimit(context.state().getCurrentProvider(obligation.getProvider()))

@@ -141,10 +141,7 @@ final class LaneCache {
       return;
     }
     lane.isRemoved = true;
-    if (lane.mark != null) {
-      markedLanes.remove(lane.mark);
-      lane.mark = null;
-    }
+    unmarkLane(lane);
     if (lane.share != null) {
       lane.share.removeLeaf();
     }
@@ -191,6 +188,13 @@ final class LaneCache {
   void markLane(Lane lane) {
     if (lane.mark == null && lane.pendingCount == 0 && !lane.isRemoved) {
       lane.mark = markedLanes.add(lane.id.stream(), lane, 1);
+    }
+  }
+
+  void unmarkLane(Lane lane) {
+    if (lane.mark != null) {
+      markedLanes.remove(lane.mark);
+      lane.mark = null;
     }
   }
 

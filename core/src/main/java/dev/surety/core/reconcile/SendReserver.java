@@ -23,8 +23,8 @@ import java.util.Map;
 
 /**
  * Decides when to reserve obligations, and holds their lanes until the archive has that. A restore
- * doubts whatever is reserved, so a lane reserves only when its provider has a short queue or it has a
- * permit.
+ * doubts whatever is reserved, so a lane reserves only when its provider has a short queue or it
+ * has a permit.
  */
 final class SendReserver {
   private static final int MAX_LANE_RESERVATION_COUNT = 256;
@@ -76,8 +76,10 @@ final class SendReserver {
   /** Lets reservations share an entry with the commit that records their obligations. */
   void reserveWithCommit(String stream, List<EventOutput> outputs) {
     Map<Destination, Integer> counts = new LinkedHashMap<>();
+    long latestNotBeforeMs = 0;
     for (EventOutput output : outputs) {
       for (ObligationRequest request : output.getObligationsList()) {
+        latestNotBeforeMs = Math.max(latestNotBeforeMs, request.getNotBeforeMs());
         if (state.findProvider(request.getProvider()) != null
             && !SentEvents.isProvider(request.getProvider())
             && !lanes.hasLongQueue(request.getProvider())
@@ -93,6 +95,7 @@ final class SendReserver {
       return;
     }
     long openCount = state.getHead(new StreamKeys(stream)).getOpenObligationCount();
+    boolean areDue = latestNotBeforeMs == 0;
     counts.forEach(
         (destination, count) -> {
           if (openCount + count <= MAX_LANE_RESERVATION_COUNT) {
@@ -102,7 +105,11 @@ final class SendReserver {
                     Command.newBuilder()
                         .setStream(stream)
                         .setReserveSend(createCommand(destination, count)),
-                    result -> {});
+                    result -> {
+                      if (openCount == 0 && areDue && result instanceof CommandResult.Applied) {
+                        holdNewLane(stream, destination);
+                      }
+                    });
           }
         });
   }
@@ -119,6 +126,16 @@ final class SendReserver {
     }
     lanes.markAfterUpload(lane, head.getBarrierIndex());
     return Status.WAITING;
+  }
+
+  /** Saves the reads that would only find that the lane's head waits for this entry's upload. */
+  private void holdNewLane(String stream, Destination destination) {
+    Lane lane = lanes.findLane(stream, destination.provider(), destination.target());
+    if (lane != null && lane.pendingCount == 0 && state.hasBarrier()) {
+      lanes.unmarkLane(lane);
+      lane.dueAtMs = context.getWallMs();
+      lanes.markAfterUpload(lane, state.getAppliedIndex());
+    }
   }
 
   /** Keeps {@code permit} meanwhile, since the next lane would take it and reserve too. */
