@@ -146,8 +146,8 @@ public final class NodeCommand implements Callable<Integer> {
       names = "--threads",
       paramLabel = "N",
       description =
-          "Event loops for leaders and HTTP. Other replicas get as many again. Default: half the cores, 2 to 4.")
-  private int eventLoopCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 4);
+          "Event loops for leaders and HTTP. Other replicas get as many again. Default: one for each core, 2 to 4.")
+  private int eventLoopCount = Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 4);
 
   @Option(
       names = "--storage-memory-mib",
