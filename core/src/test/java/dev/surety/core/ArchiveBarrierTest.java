@@ -237,6 +237,18 @@ class ArchiveBarrierTest extends EffectTestBase {
   }
 
   @Test
+  void reservesAQueueUpToHalfASecondOfCalls() {
+    startWithStalledArchive(KEYS, EVIDENCE_KIND_APPLIED);
+    fixture.uploadsStalled = false;
+    IntStream.range(0, 40).forEach(index -> recordObligation("sent" + index));
+    fixture.permitsAvailable = false;
+
+    IntStream.range(0, 100).forEach(index -> recordObligation("s" + index));
+
+    assertThat(IntStream.range(0, 100).filter(index -> isReserved("s" + index))).hasSize(21);
+  }
+
+  @Test
   void delaysOnlyTheReadsThatCanShowAnUnarchivedFailure() {
     startWithStalledArchive(KEYS, EVIDENCE_KIND_DECLINED);
     recordObligation("declined");

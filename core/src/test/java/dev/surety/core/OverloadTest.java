@@ -237,6 +237,19 @@ class OverloadTest {
   }
 
   @Test
+  void admitsAtTheFullRateWhileUploadsTakeHalfASecond() {
+    fixture.configure(next -> next.setArchive(ArchiveBarrierTest.BARRIER));
+    fixture.uploadsStalled = true;
+    for (int uploadCount = 0; uploadCount < 30; uploadCount++) {
+      fixture.uploadLog();
+      offerAppends(5, 200, () -> {});
+    }
+
+    assertThat(replies).noneMatch(Reply::refused);
+    assertThat(countFulfilled()).isGreaterThan(25_000);
+  }
+
+  @Test
   void admitsAtTheFullRateBesideASlowProvider() {
     runWithPermits(5);
 

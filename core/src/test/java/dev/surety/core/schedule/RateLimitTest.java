@@ -193,6 +193,17 @@ class RateLimitTest extends SchedulingFixture {
   }
 
   @Test
+  void defaultLimitReachesItsMaximumWithinABurstOfSlowCommits() {
+    startCluster(1, createProvider());
+    lanes.commitSeconds = nodeIndex -> 0.09;
+    lanes.provider = request -> new Reply(EvidenceKind.EVIDENCE_KIND_APPLIED, 0.01);
+    lanes.addBacklog(12_000, 1);
+    runFor(2);
+
+    assertThat(lanes.log.getPeakConcurrency()).isEqualTo(DefaultPermitLimit.MAX_PERMIT_COUNT);
+  }
+
+  @Test
   void oneStalledCommitRaisesTheDefaultLimitByAnEighthAtMost() {
     startCluster(1, createProvider());
     double stallEndSeconds = time.getSeconds() + 3;
