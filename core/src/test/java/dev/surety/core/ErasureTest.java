@@ -8,8 +8,12 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.surety.core.apply.StateMachine;
+import dev.surety.core.partition.DeferredEntries;
+import dev.surety.core.store.MemoryStore;
 import dev.surety.protocol.ArchiveConfiguration;
 import dev.surety.protocol.Cause;
+import dev.surety.protocol.CommandBatch;
 import dev.surety.protocol.Contract;
 import dev.surety.protocol.Delivery;
 import dev.surety.protocol.DeliveryResult;
@@ -75,6 +79,32 @@ class ErasureTest {
                 .getErasures()
                 .getErasuresList())
         .containsExactly(getErasure());
+  }
+
+  /** The entries are so small that a step of the usual size would apply all of them. */
+  @Test
+  void followerAppliesFewDeletionsInOneStep() {
+    fixture.processor = event -> List.of();
+    for (int start = 0; start < 10_000; start += 100) {
+      fixture.append(STREAM, createEvents(start, 100));
+    }
+    eraseStream(false);
+    fixture.advanceTime(Duration.ofSeconds(1));
+    var machine = new StateMachine(new MemoryStore(), /* hashSeed= */ 0);
+    var follower = new DeferredEntries(machine, Duration.ZERO);
+    for (CommandBatch batch : fixture.entries) {
+      follower.addEntry(follower.getLastIndex() + 1, batch.toByteString(), 0);
+    }
+
+    long maxChangeCount = 0;
+    for (boolean isFinished = false; !isFinished; ) {
+      long startCount = machine.getState().store.getChangeCount();
+      isFinished = follower.runPending(0) > 0;
+      maxChangeCount =
+          Math.max(maxChangeCount, machine.getState().store.getChangeCount() - startCount);
+    }
+    assertThat(machine.getState().getErasures().getProgress().getGeneration()).isPositive();
+    assertThat(maxChangeCount).isLessThan(10_000);
   }
 
   @Test

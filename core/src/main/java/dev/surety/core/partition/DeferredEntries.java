@@ -28,6 +28,11 @@ public final class DeferredEntries {
   /** Applying more in one step would hold up the leaders that share the thread. */
   private static final int STEP_BYTES = 64 << 10;
 
+  /**
+   * A step also ends after this many changes, because a small entry can delete thousands of keys.
+   */
+  private static final int STEP_CHANGE_COUNT = 4096;
+
   private record Entry(long index, ByteString batch, long deadlineNs) {}
 
   private final StateMachine machine;
@@ -94,7 +99,8 @@ public final class DeferredEntries {
   /** Applies a bounded part of the entries. Returns whether none is left. */
   public boolean applyStep() {
     long stopBytes = deferredBytes - STEP_BYTES;
-    while (!entries.isEmpty() && deferredBytes > stopBytes) {
+    long stopCount = getChangeCount() + STEP_CHANGE_COUNT;
+    while (!entries.isEmpty() && deferredBytes > stopBytes && getChangeCount() < stopCount) {
       applyFirstEntry();
     }
     return entries.isEmpty();
@@ -111,11 +117,12 @@ public final class DeferredEntries {
   public long runPending(long nowNs) {
     machine.releaseWrittenChanges();
     long stopBytes = deferredBytes - STEP_BYTES;
+    long stopCount = getChangeCount() + STEP_CHANGE_COUNT;
     while (true) {
       waitingChanges.removeIf(changes -> changes.getAppliedIndex() <= getAppliedIndex());
       if (entries.isEmpty()) {
         return Long.MAX_VALUE;
-      } else if (deferredBytes <= stopBytes) {
+      } else if (deferredBytes <= stopBytes || getChangeCount() >= stopCount) {
         return nowNs;
       } else if (machine.hasWriteBacklog()) {
         return nowNs + BACKLOG_POLL_INTERVAL_NS;
@@ -171,6 +178,10 @@ public final class DeferredEntries {
     Entry entry = entries.removeFirst();
     deferredBytes -= measureEntry(entry.batch().size());
     return entry;
+  }
+
+  private long getChangeCount() {
+    return machine.getState().store.getChangeCount();
   }
 
   private long getAppliedIndex() {

@@ -76,6 +76,7 @@ public final class BufferedStore {
 
   private @Nullable ChangeSet spare;
   private long baseReadCount;
+  private long changeCount;
 
   /**
    * @param hashSeed keeps clients from choosing keys that collide; no result depends on it
@@ -329,12 +330,18 @@ public final class BufferedStore {
         + (spare == null ? 0 : spare.getCapacityBytes());
   }
 
+  /** Returns how many keys were stored or deleted so far. */
+  public long getChangeCount() {
+    return changeCount;
+  }
+
   /** Returns how many keys were read from the base store so far. */
   public long getBaseReadCount() {
     return baseReadCount;
   }
 
   private void setChange(Key key, @Nullable Object value, boolean keyIsNew) {
+    changeCount++;
     current.setChange(key, value, keyIsNew);
     if (spillGuardKey != null && current.estimateHeapBytes() >= memory.getSpillBytes()) {
       spillChanges(spillGuardKey);
