@@ -1,7 +1,7 @@
 # The phases of bin/test, which sets core_count and SURETY_SEED.
 
 # Each list starts with its longest phases. Every Maven module with unit tests is a phase.
-slow_phases=(processes repro mutants package "${sdks[@]/#/sdk-}" console console-firefox lint vendor-sdks audit format)
+slow_phases=(processes repro mutants package "${sdks[@]/#/sdk-}" console console-firefox lint vendor-sdks audit deployment format)
 unit_phases=(node simulation raft core)
 for pom in "$repository_root"/*/pom.xml; do
   module=$(basename "${pom%/*}")
@@ -34,20 +34,31 @@ install_tools() {
   for tool in python3 black flake8 openssl gcc; do install_tool "$tool"; done
 }
 
-# Sets SURETY_SEAWEEDFS to the S3 server that tests start. Without one they are skipped, except in CI.
-install_s3_server() {
-  local prefix=$repository_root/target/seaweedfs
-  export SURETY_SEAWEEDFS=${SURETY_SEAWEEDFS:-$(command -v weed || true)}
-  if [[ -n $SURETY_SEAWEEDFS ]]; then return; fi
-  if [[ ! -x $prefix/bin/weed ]] && command -v micromamba >/dev/null; then
-    micromamba create --yes --quiet --prefix "$prefix" --override-channels --channel conda-forge seaweedfs=4.18
+# Takes a variable, a command and its conda-forge package. Sets the variable to the command's path.
+# Without the command its tests are skipped, except in CI.
+install_optional_tool() {
+  local variable=$1 name=$2 package=$3 prefix=$repository_root/target/$2
+  export "$variable=${!variable:-$(command -v "$name" || true)}"
+  if [[ -n ${!variable} ]]; then return; fi
+  if [[ ! -x $prefix/bin/$name ]] && command -v micromamba >/dev/null; then
+    micromamba create --yes --quiet --prefix "$prefix" --override-channels --channel conda-forge "$package"
   fi
-  if [[ -x $prefix/bin/weed ]]; then
-    SURETY_SEAWEEDFS=$prefix/bin/weed
+  if [[ -x $prefix/bin/$name ]]; then
+    export "$variable=$prefix/bin/$name"
   else
-    echo "surety: skipping the tests with a real S3 server; install micromamba or SeaweedFS" >&2
+    echo "surety: skipping the tests that need $name; install it or micromamba" >&2
     [[ -z ${CI:-} ]]
   fi
+}
+
+install_s3_server() {
+  install_optional_tool SURETY_SEAWEEDFS weed seaweedfs=4.18
+}
+
+test_deployment() {
+  install_optional_tool SURETY_HELM helm kubernetes-helm=4.2
+  install_optional_tool SURETY_PROMTOOL promtool prometheus
+  npm run test:deployment
 }
 
 # Concurrent downloads corrupt Maven's cache, so this fetches what the test phases use offline.
@@ -164,6 +175,7 @@ execute_phase() {
     console) npm run test:console ;;
     console-firefox) npm run test:console:firefox ;;
     vendor-sdks | audit) npm run "test:$1" ;;
+    deployment) test_deployment ;;
     package) test_package ;;
     sdk-*) test_sdk "${1#sdk-}" ;;
     mutants)

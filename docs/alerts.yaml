@@ -2,6 +2,13 @@
 groups:
   - name: surety
     rules:
+      # Every other paging rule needs a node that answers. This one also fires if the targets vanish.
+      - alert: SuretyClusterDown
+        expr: absent(up{job="surety"} == 1)
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: No node answers, so no event is stored and no effect is sent.
       - alert: SuretyOutcomeUnknown
         expr: max by (provider) (surety_provider_outcome_unknown) > 0
         labels: {severity: page}
@@ -13,7 +20,7 @@ groups:
         annotations:
           summary: "A processor is parked at an event. Run: surety processors failures"
       - alert: SuretyEventsPassedOver
-        expr: max(surety_undeclared_events) > max(max_over_time(surety_undeclared_events[1h] offset 1h))
+        expr: max(surety_undeclared_events) > min_over_time(max(surety_undeclared_events)[1h:1m])
         labels: {severity: page}
         annotations:
           summary: "A deploy passed over events. Their streams have skip_undeclared actions"

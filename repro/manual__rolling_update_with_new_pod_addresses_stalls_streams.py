@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A rolling update as deploy/kubernetes.yaml causes it, under 20 events/s. The nodes are known by host names. One after
+"""A rolling update as the Helm chart causes it, under 20 events/s. The nodes are known by host names. One after
 the other, each gets SIGTERM and starts again at a new IP address, which its name resolves to from before its start. The
 next follows 10 s (minReadySeconds) after it is ready. The names are in a hosts file (-Djdk.net.hosts.file).
 

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """node-3 is down. A provider with `call_timeout: 40s` stops answering. node-2 gets SIGTERM, and starts again with an empty
-witness directory, as a replaced pod of deploy/kubernetes.yaml or a rebooted machine does.
+witness directory, as a replaced pod of the Helm chart or a rebooted machine does.
 
 Expected: node-2 exits with 0 and leaves its seal, so appends are acknowledged within 40 s of its start.
 Without the trigger, `call_timeout` is the default of 10 s.
