@@ -18,8 +18,23 @@ install_tool() {
     echo "surety: the tests need $package; install it" >&2
     exit 1
   fi
-  local install="apt-get update -q && DEBIAN_FRONTEND=noninteractive apt-get install -q -y $package"
-  if ((EUID == 0)); then sh -c "$install"; else sudo sh -c "$install"; fi
+  run_as_root "apt-get update -q && DEBIAN_FRONTEND=noninteractive apt-get install -q -y $package"
+}
+
+run_as_root() {
+  if ((EUID == 0)); then sh -c "$1"; else sudo sh -c "$1"; fi
+}
+
+# Installing Debian's package would also start a Prometheus server.
+unpack_promtool() {
+  local directory=$repository_root/target/prometheus
+  if command -v promtool >/dev/null || [[ -x $directory/usr/bin/promtool ]]; then return; fi
+  mkdir -p "$directory"
+  (
+    cd "$directory"
+    apt-get download -q prometheus || { run_as_root 'apt-get update -q' && apt-get download -q prometheus; }
+    dpkg-deb --extract prometheus_*.deb .
+  )
 }
 
 install_tools() {
@@ -32,6 +47,7 @@ install_tools() {
   [[ -n ${SURETY_BROWSER:-} ]] || install_tool chromium chromium-browser google-chrome
   [[ -n ${SURETY_FIREFOX:-} ]] || install_tool firefox-esr firefox
   for tool in python3 black flake8 openssl gcc; do install_tool "$tool"; done
+  unpack_promtool
 }
 
 # Takes a variable, a command and its conda-forge package. Sets the variable to the command's path.
@@ -57,7 +73,7 @@ install_s3_server() {
 
 test_deployment() {
   install_optional_tool SURETY_HELM helm kubernetes-helm=4.2
-  install_optional_tool SURETY_PROMTOOL promtool prometheus
+  PATH=$PATH:$repository_root/target/prometheus/usr/bin
   npm run test:deployment
 }
 

@@ -12,7 +12,7 @@ const REPOSITORY_ROOT = join(import.meta.dirname, '../../../..');
 const SURETY_HOME = join(REPOSITORY_ROOT, 'cli/target/surety');
 const ALERT_TESTS = join(REPOSITORY_ROOT, 'cli/src/test/prometheus/alerts.test.yaml');
 const HELM = process.env.SURETY_HELM ?? '';
-const PROMTOOL = process.env.SURETY_PROMTOOL ?? '';
+
 const alerts = readFileSync(join(REPOSITORY_ROOT, 'docs/alerts.yaml'), 'utf8');
 const dashboard = readFileSync(join(SURETY_HOME, 'deploy/grafana-dashboard.json'), 'utf8');
 
@@ -28,8 +28,8 @@ function renderChart(settings: string, kubernetesVersion = '1.35.0'): string {
   return runCommand(HELM, 'template', 'surety', join(SURETY_HOME, 'deploy/helm'), ...options);
 }
 
-test('each paging rule fires in its case, and not before', { skip: !PROMTOOL }, () => {
-  runCommand(PROMTOOL, 'test', 'rules', ALERT_TESTS);
+test('each paging rule fires in its case, and not before', () => {
+  runCommand('promtool', 'test', 'rules', ALERT_TESTS);
   const cases = readFileSync(ALERT_TESTS, 'utf8');
   const pagingRules = alerts.split('- alert: ').filter((rule) => rule.includes('severity: page'));
   assert.deepEqual(
@@ -38,13 +38,13 @@ test('each paging rule fires in its case, and not before', { skip: !PROMTOOL }, 
   );
 });
 
-test("the dashboard's queries are valid", { skip: !PROMTOOL }, () => {
+test("the dashboard's queries are valid", () => {
   const { panels } = JSON.parse(dashboard) as { panels: { id: number; targets?: { expr: string }[] }[] };
   const rules = panels.flatMap(({ id, targets = [] }) =>
     targets.map(({ expr }) => ({ record: `panel${id}`, expr: expr.replaceAll('$__rate_interval', '1m') })),
   );
   const input = JSON.stringify({ groups: [{ name: 'dashboard', rules }] });
-  const output = execFileSync('sh', ['-c', 'cat | "$0" check rules /dev/stdin', PROMTOOL], { input, encoding: 'utf8' });
+  const output = execFileSync('sh', ['-c', 'cat | promtool check rules /dev/stdin'], { input, encoding: 'utf8' });
   assert.match(output, /SUCCESS: 18 rules/);
 });
 
