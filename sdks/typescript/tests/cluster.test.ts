@@ -58,6 +58,44 @@ function formatWorkerOptions(): string[] {
   return ['--nodes', nodes.join(), '--token-file', tokenFile, '--ca-file', caFile];
 }
 
+// It is the first test, because a processor without a worker that declares outcomes would delay the wait.
+test('an append waits for its outcome, and a state read for its event', async (context) => {
+  const TRACEPARENT = defineStateKey('trace/parent é', z.string());
+  const processor = defineProcessor({
+    id: 'waits',
+    start: 'earliest',
+    eventTypes: ['waits.pay'],
+    process(event, context) {
+      context.set(TRACEPARENT, event.attributes.traceparent ?? '');
+      context.recordObligation({ provider: 'payments', target: 'waits', payload: null });
+    },
+  });
+  const traceparent = `00-${'1'.repeat(32)}-${'2'.repeat(16)}-01`;
+  const events = [{ id: 'first', type: 'waits.pay', attributes: { traceparent } }];
+  const stopped = startWorker([processor], { ...cluster.connection, buildId: 'waits' });
+  await stopped.ready;
+  await stopped.drain();
+  const early = await client.appendAndWait('waits', events, { until: 'processed', timeoutMs: 100 });
+  assert.notEqual(early.status, 'processed');
+  await assert.rejects(client.getState('waits', 'waits', TRACEPARENT, { minOffset: 0, timeoutMs: 100 }), {
+    status: 412,
+  });
+
+  const worker = startWorker([processor], { ...cluster.connection, buildId: 'waits' });
+  context.after(() => worker.drain());
+  const value = await client.getState('waits', 'waits', TRACEPARENT, { minOffset: 0, timeoutMs: 60_000 });
+  assert.equal(value?.slice(0, 35), traceparent.slice(0, 35));
+  const { offsets, status, outcomes } = await client.appendAndWait('waits', events, {
+    until: 'settled',
+    timeoutMs: 60_000,
+  });
+  assert.deepEqual(
+    [offsets, status, outcomes.map((it) => [it.source_event_id, it.outcome])],
+    [[0], 'settled', [['first', 'fulfilled']]],
+  );
+  assert.equal((await client.getObligation(outcomes[0]?.obligation_id ?? '')).outcome, 'fulfilled');
+});
+
 describe('the test kit agrees with the cluster', { concurrency: true }, () => {
   for (const { id, keys, steps, expectedTypes } of scenarios) {
     test(id, async (context) => {
@@ -90,7 +128,10 @@ describe('the test kit agrees with the cluster', { concurrency: true }, () => {
       assert.equal((await kit.getEvents(id)).map((event) => event.type.split('.').at(-1)).join(' '), expectedTypes);
       if (id === 'charges') {
         const effects = (await provider.getEffects()).map(({ target, payload }) => ({ target, payload }));
-        assert.deepEqual([...cluster.effects.values()], effects);
+        assert.deepEqual(
+          [...cluster.effects.values()].filter((it) => it.target === 'customer'),
+          effects,
+        );
       }
     });
   }

@@ -48,8 +48,14 @@ test('a decline has its code, and an outcome its operation and source event', as
     { kind: 'applied', result: 2n ** 64n, pendingMs: 5000 },
   );
   await kit.append('a', REQUEST);
-  await kit.append('a', REQUEST);
+  const offset = await kit.append('a', { ...REQUEST, id: 'second' });
+  assert.equal(await kit.findSettledOutcomes('a', offset), undefined);
   await kit.advanceTime(60_000);
+  const sources = (await kit.findSettledOutcomes('a', offset))?.map(({ obligation }) => [
+    obligation.sourceOffset,
+    obligation.sourceEventId,
+  ]);
+  assert.deepEqual(sources, [[offset, 'second']]);
   const [declined, fulfilled] = await kit.getOutcomes('a');
   assert(declined?.kind === 'failed' && fulfilled?.kind === 'fulfilled');
   assert.deepEqual(
@@ -85,6 +91,20 @@ test('a repeatable provider gets a call again after a lost response', async () =
   await kit.append('a', REQUEST);
   await kit.advanceTime(600_000);
   assert.deepEqual([(await kit.getOutcomes('a'))[0]?.kind, (await payments.getEffects()).length], ['fulfilled', 2]);
+});
+
+test('an imported event sets its timer on request, and causes no effect', async () => {
+  const dueAt = new Date('2031-01-01');
+  const process: Processor['process'] = (_, context) => {
+    context.setTimer('renewal', dueAt);
+    context.recordObligation(CHARGE);
+  };
+  const kit = await ProcessorTestKit.create([createProcessor(process, { timerNames: ['renewal'] })]);
+  const payments = await kit.addProvider('payments');
+  await kit.importEvent('kept', { ...REQUEST, time: new Date('2020-01-01') }, { keepTimers: true });
+  await kit.importEvent('discarded', { ...REQUEST, time: new Date('2020-01-01') });
+  assert.deepEqual(await kit.getTimers('kept'), [{ name: 'renewal', dueAt, data: null }]);
+  assert.deepEqual([await kit.getTimers('discarded'), await payments.getEffects()], [[], []]);
 });
 
 test('a sent event arrives once, with its source stream', async () => {

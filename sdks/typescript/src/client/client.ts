@@ -27,8 +27,19 @@ export interface Page {
 
 /** An obligation, with the fields that openapi.json describes. */
 export interface ObligationDocument extends Record<string, unknown> {
-  id: string;
-  state: string;
+  obligation_id: string;
+  state: 'open' | 'settled';
+  provider: string;
+  target: string;
+  payload: unknown;
+  tag: string | null;
+  source_offset: number;
+  source_event_id: string | null;
+  waiting_reason: string | null;
+  outcome: 'fulfilled' | 'expired' | 'failed' | null;
+  result?: unknown;
+  /** With `outcome_unknown`, the effect may have happened. */
+  reason?: 'declined' | 'invalid' | 'outcome_unknown';
 }
 
 export interface WaitResult {
@@ -167,7 +178,7 @@ export class SuretyClient {
     const { state } = await this.#transport.requestJson<{ state: Record<string, unknown> }>({
       method: 'GET',
       path: `${formatStreamPath(stream)}/processors/${encodeSegment(processorId, 'processorId')}/state`,
-      query: minOffset === undefined ? {} : { key: key.name, min_offset: minOffset, timeout: `${timeoutMs}ms` },
+      query: { key: key.name, ...(minOffset !== undefined && { min_offset: minOffset, timeout: `${timeoutMs}ms` }) },
       extraTimeoutMs: minOffset === undefined ? 0 : timeoutMs,
     });
     return Object.hasOwn(state, key.name) ? key.decodeValue(state[key.name]) : undefined;

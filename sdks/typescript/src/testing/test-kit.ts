@@ -5,7 +5,7 @@ import type { Event } from '../event.ts';
 import { convertEvent, HostRunner } from '../host/host-runner.ts';
 import { StateCache } from '../host/host-state.ts';
 import { formatJson, parseJson } from '../json.ts';
-import type { Finding, Outcome, SettledObligation } from '../outcome.ts';
+import type { Finding, Outcome, SettledObligation, Timer } from '../outcome.ts';
 import type { Processor } from '../processor.ts';
 import type { StateKey } from '../state-key.ts';
 import { rejectUnknownProperties, requireDate, requireInteger, requireName } from '../validation.ts';
@@ -33,6 +33,8 @@ type FailureJson = Pick<ProcessorFailure, 'stream' | 'error' | 'parked'> & {
   processor_id: string;
   event_offset: number;
 };
+
+type TimerJson = { name: string; due_at_ms: number; data_json: string };
 
 const buildHashes = new WeakMap<Processor, Buffer>();
 let lastKitId = 0;
@@ -89,6 +91,23 @@ export class ProcessorTestKit {
     })) as number;
   }
 
+  /** Imports an event that happened at `time`. It builds state, and with `keepTimers` sets the timers that are not due. */
+  async importEvent(
+    stream: string,
+    event: { type: string; data?: unknown; time: Date },
+    options: { keepTimers?: boolean } = {},
+  ): Promise<number> {
+    rejectUnknownProperties(event, ['type', 'data', 'time'], 'event');
+    rejectUnknownProperties(options, ['keepTimers'], 'options');
+    return (await this.#sendRequest('import_event', {
+      stream: requireName(stream, 'stream'),
+      type: event.type,
+      data_json: formatJson(event.data ?? null, 'event.data'),
+      time_ms: requireDate(event.time, 'event.time'),
+      keep_timers: options.keepTimers,
+    })) as number;
+  }
+
   async getTime(): Promise<Date> {
     return new Date((await this.#sendRequest('get_time')) as number);
   }
@@ -138,6 +157,23 @@ export class ProcessorTestKit {
 
   async getOutcomes(stream: string): Promise<Outcome[]> {
     return (await this.getEvents(stream)).flatMap((event) => event.outcome ?? []);
+  }
+
+  /** Returns the outcomes that the event at `offset` has caused, except through timers, once all are recorded. */
+  async findSettledOutcomes(stream: string, offset: number): Promise<Outcome[] | undefined> {
+    requireInteger(offset, 'offset', 0);
+    const ids = (await this.#sendRequest('find_settled_outcomes', { stream, offset })) as string[] | undefined;
+    return ids && (await this.getOutcomes(stream)).filter((outcome) => ids.includes(outcome.obligation.id));
+  }
+
+  /** Returns the pending timers, in the order of their due times. */
+  async getTimers(stream: string): Promise<Timer[]> {
+    const timers = (await this.#sendRequest('get_timers', { stream })) as TimerJson[];
+    return timers.map(({ name, due_at_ms, data_json }) => ({
+      name,
+      dueAt: new Date(due_at_ms),
+      data: parseJson(data_json),
+    }));
   }
 
   async getFindings(stream: string): Promise<Finding[]> {

@@ -13,6 +13,7 @@ import dev.surety.protocol.StateEntry;
 import dev.surety.protocol.WorkerHello;
 import dev.surety.sdk.Json;
 import dev.surety.sdk.SettledObligation;
+import dev.surety.sdk.Timer;
 import dev.surety.sdk.connector.Contract;
 import java.io.BufferedReader;
 import java.io.EOFException;
@@ -112,7 +113,8 @@ public final class TestKitServer {
     return null;
   }
 
-  private static Object computeValue(ProcessorTestKit kit, String method, JsonNode request) {
+  private static @Nullable Object computeValue(
+      ProcessorTestKit kit, String method, JsonNode request) {
     return switch (method) {
       case "append" ->
           kit.appendJson(
@@ -120,6 +122,21 @@ public final class TestKitServer {
               request.has("id") ? getText(request, "id") : kit.createEventId(),
               getText(request, "type"),
               getText(request, "data_json").getBytes(UTF_8));
+      case "import_event" ->
+          kit.importEvent(
+              getText(request, "stream"),
+              getText(request, "type"),
+              parseJson(request, "data_json"),
+              Instant.ofEpochMilli(request.required("time_ms").asLong()),
+              request.path("keep_timers").asBoolean());
+      case "get_timers" ->
+          kit.getTimers(getText(request, "stream")).stream()
+              .map(TestKitServer::formatTimer)
+              .toList();
+      case "find_settled_outcomes" ->
+          kit.findSettledOutcomes(getText(request, "stream"), request.required("offset").asLong())
+              .map(outcomes -> outcomes.stream().map(outcome -> outcome.obligation().id()).toList())
+              .orElse(null);
       case "get_time" -> kit.getTime().toEpochMilli();
       case "get_state" -> {
         Map<String, String> values = new LinkedHashMap<>();
@@ -218,13 +235,24 @@ public final class TestKitServer {
         "parked", failure.parked());
   }
 
+  private static Map<String, Object> formatTimer(Timer timer) {
+    return Map.of(
+        "name", timer.name(),
+        "due_at_ms", timer.dueAt().toEpochMilli(),
+        "data_json", formatJson(timer.data()));
+  }
+
+  private static String formatJson(JsonNode value) {
+    return value.isMissingNode() ? "null" : new String(Json.encode("value", value), UTF_8);
+  }
+
   private static Map<String, Object> formatEffect(Effect effect) {
     return Map.of(
         "stream", effect.stream(),
         "target", effect.target(),
         "account", effect.account(),
         "operation", effect.operation(),
-        "payload_json", new String(Json.encode("payload", effect.payload()), UTF_8),
+        "payload_json", formatJson(effect.payload()),
         "idempotency_key", effect.idempotencyKey(),
         "time_ms", effect.time().toEpochMilli());
   }

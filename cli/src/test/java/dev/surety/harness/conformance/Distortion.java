@@ -193,6 +193,11 @@ record Distortion(
             Rule.EXACT_NUMBERS,
             onEventData(Distortion::roundNumbers)),
         create(
+            "omits the timers of an imported event",
+            Check.REBUILDING,
+            Rule.REBUILDING,
+            onOutput(EventOutput.Builder::clearTimerChanges)),
+        create(
             "ignores rerun",
             Check.REBUILDING,
             Rule.REBUILDING,

@@ -269,6 +269,21 @@ final class EventChecks {
         outputs,
         createOutput(1).addEmittedEvents(createEvent("note", "1")),
         createOutput(2).addEmittedEvents(createEvent("note", "1")));
+    checkImportedTimers(session);
+  }
+
+  /** Of two imported events, only the one that is not being rebuilt reports its timer. */
+  private static void checkImportedTimers(Session session) {
+    InjectedHost host = session.createHost();
+    String event =
+        joinOperations(
+            formatEmit("note", "1"), formatRecord("a", "1", ""), formatCancelTimer("reminder/a"));
+    Delivery.Builder delivery = host.createDelivery(event, event).setRebuildUntilOffset(1);
+    delivery.getEventsBuilderList().forEach(builder -> builder.setImported(true));
+    requireOutputs(
+        Rule.REBUILDING,
+        host.requireSuccess(Rule.REBUILDING, delivery),
+        createOutput(1).addTimerChanges(TimerChange.newBuilder().setName("reminder/a")));
   }
 
   /** Passes {@code value} from the state and from event data to the state and to each output. */
