@@ -1,5 +1,8 @@
 package dev.surety.node.storage;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.surety.raft.wal.DurableFiles;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.file.Files;
@@ -90,7 +93,7 @@ public final class StoreRewriter implements AutoCloseable {
 
   public synchronized void recordPurge(long generation) throws IOException {
     requireOpen();
-    Files.writeString(directory.resolve(GENERATION_FILE), Long.toString(generation));
+    DurableFiles.writeFile(directory.resolve(GENERATION_FILE), Long.toString(generation).getBytes(UTF_8));
     purgedGeneration = generation;
   }
 
