@@ -19,13 +19,17 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Moves groups' states between replicas and base snapshots. Methods block, and are thread-safe. */
 public final class SnapshotTransfers {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotTransfers.class);
+  private static final Executor AFTER_RETRY_DELAY =
+      CompletableFuture.delayedExecutor(10, TimeUnit.SECONDS);
 
   private final Path directory;
   private final RocksResources storage;
@@ -127,11 +131,19 @@ public final class SnapshotTransfers {
     }
   }
 
-  private static void deleteTransfer(Path transfer) {
+  /** Its files can have erased data, so a purge waits for this. */
+  static void deleteTransfer(Path transfer) {
+    // A cancelled upload is interrupted, which would fail the sync of the directory.
+    boolean isInterrupted = Thread.interrupted();
     try {
       StorageFiles.deleteDirectory(transfer);
     } catch (IOException | UncheckedIOException e) {
-      LOG.warn("Cannot delete {} before the next start: {}", transfer, e.toString());
+      LOG.warn("Cannot delete {} yet: {}", transfer, e.toString());
+      AFTER_RETRY_DELAY.execute(() -> deleteTransfer(transfer));
+    } finally {
+      if (isInterrupted) {
+        Thread.currentThread().interrupt();
+      }
     }
   }
 }

@@ -19,7 +19,6 @@ import dev.surety.raft.node.RaftNode;
 import dev.surety.raft.replica.LogPurger;
 import dev.surety.raft.wal.DurableFiles;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -218,7 +217,7 @@ public final class FilePurger implements AutoCloseable {
         partition, rewrite.index() + LATER_ENTRY_COUNT - replica.getStatus().getAppliedIndex());
     return System.nanoTime() - rewrite.finishedNs() >= LOG_GRACE_PERIOD.toNanos()
         && log.tryReleaseGroup(Groups.getName(partition), rewrite.index())
-        && rewrite.transfers().stream().noneMatch(Files::exists)
+        && rewrite.transfers().stream().allMatch(StorageFiles::isDeleted)
         && Collections.disjoint(rewrite.evidence(), node.listSavedEvidence().get());
   }
 

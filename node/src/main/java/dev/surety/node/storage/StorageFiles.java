@@ -38,6 +38,11 @@ public final class StorageFiles {
     }
   }
 
+  /** Whether neither {@code directory} nor an unfinished deletion of it exists. */
+  public static boolean isDeleted(Path directory) {
+    return !Files.exists(directory) && !Files.exists(addSuffix(directory, ".deleted"));
+  }
+
   /** Deletes the database that was set aside from {@code directory}, if there is one. */
   public static void deleteSetAside(Path directory) throws IOException {
     deleteDirectory(addSuffix(directory, ".corrupt"));

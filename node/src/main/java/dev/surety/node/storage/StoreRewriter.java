@@ -93,7 +93,8 @@ public final class StoreRewriter implements AutoCloseable {
 
   public synchronized void recordPurge(long generation) throws IOException {
     requireOpen();
-    DurableFiles.writeFile(directory.resolve(GENERATION_FILE), Long.toString(generation).getBytes(UTF_8));
+    DurableFiles.writeFile(
+        directory.resolve(GENERATION_FILE), Long.toString(generation).getBytes(UTF_8));
     purgedGeneration = generation;
   }
 

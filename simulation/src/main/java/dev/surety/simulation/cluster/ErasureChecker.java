@@ -142,8 +142,12 @@ final class ErasureChecker {
     return pages;
   }
 
-  /** Returns whether {@code stream} is erased, in a cluster that has settled. */
-  boolean checkStream(String stream, PartitionState state, BaseStore store) {
+  /**
+   * Returns whether {@code stream} is erased, in a cluster that has settled.
+   *
+   * @param sendsEvents whether other streams' records can name it, as a target or a source
+   */
+  boolean checkStream(String stream, PartitionState state, BaseStore store, boolean sendsEvents) {
     if (!state.getErasures().isErased(stream)) {
       require(!acknowledged.containsKey(stream), "erased stream is back", stream);
       return false;
@@ -155,9 +159,11 @@ final class ErasureChecker {
     String name = encoded.substring(Short.BYTES);
     for (var entry : store.scan(new byte[0], new byte[] {(byte) 0xff}, Integer.MAX_VALUE)) {
       String key = new String(entry.key(), ISO_8859_1);
+      boolean mayNameOthers =
+          sendsEvents && entry.key()[0] == Table.RECORDS.createKey().getBytes()[0];
+      String value = mayNameOthers ? "" : new String(entry.value(), ISO_8859_1);
       require(
-          name.length() == 1
-              || !(key.contains(encoded) || new String(entry.value(), ISO_8859_1).contains(name)),
+          name.length() == 1 || !(key.contains(encoded) || value.contains(name)),
           "erased stream is left in table",
           key.charAt(0));
     }

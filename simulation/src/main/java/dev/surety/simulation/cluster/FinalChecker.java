@@ -52,7 +52,8 @@ final class FinalChecker {
 
   void checkStream(String stream, boolean rebuilt) {
     BaseStore store = checker.stores.get(StreamHash.getPartition(stream, Scenario.PARTITION_COUNT));
-    if (checker.erasures.checkStream(stream, checker.getState(stream), store)) {
+    if (checker.erasures.checkStream(
+        stream, checker.getState(stream), store, cluster.sendsEvents())) {
       return;
     }
     List<StreamRecord> records = checker.getRecords(stream);
