@@ -98,6 +98,9 @@ export function createParkedActions(stream, processor, { event_offset, failure_i
   if (REBUILD_REASONS.includes(reason)) {
     const detail = createSentence`${processor} discards its state in ${stream}, and rebuilds it from the events.`;
     actions.push(createAction('Rebuild', detail, retry, options));
+  } else if (reason === 'history_trimmed') {
+    const detail = createSentence`${processor} builds its state in ${stream} from the remaining records only. Any earlier state is discarded.`;
+    actions.push(createAction('Use remaining history', detail, skip, options));
   } else if (reason !== 'lower_state_version') {
     const retried = createSentence`${processor} runs the event at offset ${index} of ${stream} again.`;
     const skipped = createSentence`${processor} never processes the event at offset ${index} of ${stream}.`;

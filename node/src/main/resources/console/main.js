@@ -16,6 +16,7 @@ import {
 import { renderObligation } from './obligation.js';
 import { renderOverview } from './overview.js';
 import { patchChildren } from './patch.js';
+import { renderStorage } from './storage.js';
 import { renderStream } from './stream.js';
 import { escapeControls } from './text.js';
 import { renderUsage } from './usage.js';
@@ -34,6 +35,7 @@ const VIEWS = new Map([
   ['#/streams', renderStreams],
   ['#/usage', renderUsage],
   ['#/erasures', renderErasures],
+  ['#/storage', renderStorage],
   ['#/outcomes', renderOutcomes],
   ['#/accounts', renderAccounts],
 ]);

@@ -10,6 +10,7 @@ import {
   createSentence,
   createTable,
   formatCount,
+  formatName,
 } from './dom.js';
 import { renderObligationPage } from './listings.js';
 import { renderTimeline } from './timeline.js';
@@ -37,11 +38,14 @@ export async function renderStream(parameters) {
   const [open, timers, timeline] = await Promise.all([
     renderObligationPage({ state: 'open', stream: name }, '', OPEN_PAGE_SIZE),
     renderTimers(name, stream),
-    renderTimeline(name, stream.next_offset, parameters),
+    renderTimeline(name, stream.first_offset, stream.next_offset, parameters),
   ]);
   const unknown = createLink('Unknown outcomes', 'obligations', { state: 'outcome_unknown', stream: name });
   return [
     createElement('h1', '', createSentence`Stream ${name}`),
+    stream.trim_blocker
+      ? createElement('p', 'panel', `History is kept beyond the retention for: ${formatName(stream.trim_blocker)}`)
+      : null,
     createProcessorPanel(name, stream),
     createPanel(
       'Open obligations',

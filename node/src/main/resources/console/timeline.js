@@ -32,15 +32,16 @@ addEventListener('hashchange', () => {
 
 /**
  * @param {string} name
+ * @param {number} firstOffset the earlier records are trimmed
  * @param {number} length the stream's next offset
  * @param {URLSearchParams} parameters a page's `offset` and optionally its `end`, or neither to follow the stream
  */
-export async function renderTimeline(name, length, parameters) {
+export async function renderTimeline(name, firstOffset, length, parameters) {
   const { startOffset, rows } = await (parameters.get('offset')
-    ? readPage(name, length, parameters)
-    : readEnd(name, length));
+    ? readPage(name, firstOffset, length, parameters)
+    : readEnd(name, firstOffset, length));
   const endOffset = startOffset + rows.length;
-  const earlier = { name, offset: String(Math.max(0, startOffset - PAGE_SIZE)), end: String(startOffset) };
+  const earlier = { name, offset: String(Math.max(firstOffset, startOffset - PAGE_SIZE)), end: String(startOffset) };
   return createPanel(
     'Timeline',
     createElement(
@@ -49,10 +50,11 @@ export async function renderTimeline(name, length, parameters) {
       createElement(
         'span',
         'muted',
-        `Offsets ${String(startOffset)} to ${String(endOffset - 1)} of ${formatCount(length)} records`,
+        rows.length > 0 ? `Offsets ${String(startOffset)} to ${String(endOffset - 1)} of ${formatCount(length)} records` : '',
       ),
-      createLink('Start', 'stream', { name, offset: '0' }),
-      startOffset > 0 ? createLink('Earlier', 'stream', earlier) : null,
+      firstOffset > 0 ? createElement('span', 'muted', `Trimmed before offset ${String(firstOffset)}`) : null,
+      firstOffset < length ? createLink('Start', 'stream', { name, offset: String(firstOffset) }) : null,
+      startOffset > firstOffset ? createLink('Earlier', 'stream', earlier) : null,
       endOffset < length ? createLink('Later', 'stream', { name, offset: String(endOffset) }) : null,
       createLink('Follow the end', 'stream', { name }),
       createElement('div', 'end', createFilterForm('stream', { name }, { offset: '' })),
@@ -67,29 +69,32 @@ export async function renderTimeline(name, length, parameters) {
 
 /**
  * @param {string} name
+ * @param {number} firstOffset
  * @param {number} length
  * @param {URLSearchParams} parameters
  */
-function readPage(name, length, parameters) {
+function readPage(name, firstOffset, length, parameters) {
   const offset = Number(parameters.get('offset'));
   if (!Number.isInteger(offset) || offset < 0 || offset >= length) {
     throw new Error(`offset: expected 0 to ${String(length - 1)}, actual "${parameters.get('offset') ?? ''}"`);
   }
-  return readRange(name, offset, Math.min(length, offset + PAGE_SIZE, Number(parameters.get('end') ?? length)));
+  const startOffset = Math.max(offset, firstOffset);
+  return readRange(name, startOffset, Math.min(length, startOffset + PAGE_SIZE, Number(parameters.get('end') ?? length)));
 }
 
 /**
  * Reads only the records that the page does not have yet.
  * @param {string} name
+ * @param {number} firstOffset
  * @param {number} length
  */
-async function readEnd(name, length) {
+async function readEnd(name, firstOffset, length) {
   const state = followed;
   const known =
-    state.range && (await isRangeCurrent(name, state.range, length))
+    state.range && state.range.startOffset + state.range.rows.length > firstOffset && (await isRangeCurrent(name, state.range, length))
       ? state.range
       : { startOffset: Math.max(0, length - PAGE_SIZE), rows: [] };
-  const startOffset = Math.max(known.startOffset, length - MAX_FOLLOWED_COUNT);
+  const startOffset = Math.max(known.startOffset, firstOffset, length - MAX_FOLLOWED_COUNT);
   const keptRows = known.rows.slice(startOffset - known.startOffset);
   const added = await readRange(name, startOffset + keptRows.length, length);
   state.range = { startOffset, rows: [...keptRows, ...added.rows] };

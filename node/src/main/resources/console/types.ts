@@ -208,6 +208,8 @@ export interface TimerPage {
 }
 
 export interface Stream {
+  first_offset: number;
+  trim_blocker: string | null;
   next_offset: number;
   discarded_timer_count?: number;
   overdue_timer_count?: number;
@@ -254,5 +256,28 @@ export interface UsageRates {
 export interface Usage {
   streams: (UsageRates & { stream: string })[];
   total: UsageRates | null;
+  complete: boolean;
+}
+
+export interface RetentionPeriods {
+  retention_seconds: number | null;
+  deduplication_seconds: number | null;
+}
+
+export interface Retention {
+  rules: (RetentionPeriods & { prefix: string })[];
+  pending_partition_count: number;
+  trimmed_record_count: number;
+  blocked_stream_count: number;
+  complete: boolean;
+}
+
+export interface Storage {
+  prefixes: (RetentionPeriods & {
+    prefix: string;
+    stream_count: number;
+    record_count: number;
+    estimated_bytes: number;
+  })[];
   complete: boolean;
 }

@@ -460,6 +460,39 @@ public final class AdminClient {
     return transport.fetchJson(Request.create("PUT", "archive").withJson(body));
   }
 
+  /** Returns the retention rules, and the progress of trimming. */
+  public JsonNode getRetention() {
+    return transport.fetchJson(Request.create("GET", "retention"));
+  }
+
+  /**
+   * Replaces the rule of the streams with {@code prefix}. Deletions cannot be undone. A null period
+   * has no end.
+   *
+   * @param retention the age at which settled history is deleted
+   * @param deduplication the age from which a repeated append is a new event
+   */
+  public JsonNode setRetention(String prefix, @Nullable Duration retention, @Nullable Duration deduplication) {
+    ObjectNode body = JsonNodeFactory.instance.objectNode().put("prefix", prefix);
+    if (retention != null) {
+      body.put("retention_seconds", roundUpToSeconds(retention));
+    }
+    if (deduplication != null) {
+      body.put("deduplication_seconds", roundUpToSeconds(deduplication));
+    }
+    return transport.fetchJson(Request.create("PUT", "retention").withJson(body));
+  }
+
+  /** Its streams then follow the rule of a shorter prefix, which can delete their history. */
+  public JsonNode removeRetention(String prefix) {
+    return transport.fetchJson(Request.create("DELETE", "retention").withQuery("prefix", prefix).withoutRepeat());
+  }
+
+  /** Returns the estimated size of each stream prefix. Repeat it until {@code complete} is true. */
+  public JsonNode getStorage() {
+    return transport.fetchJson(Request.create("GET", "storage"));
+  }
+
   /** Needs the root token. A later restore from that archive loses history. */
   public JsonNode disableArchive() {
     return transport.fetchJson(Request.create("DELETE", "archive"));

@@ -17,6 +17,12 @@ import org.jspecify.annotations.Nullable;
  * also across streams, and an event that is refused fails only its own call.
  */
 public final class SuretyClient implements AutoCloseable {
+  /**
+   * As the offset of a read or a tail: the first record that the retention has left. An offset
+   * before that record gives status 410.
+   */
+  public static final long FIRST_RECORD = -(1L << 62);
+
   private static final Duration LEADER_REFRESH_INTERVAL = Duration.ofMillis(500);
   private static final Duration LEADER_REFRESH_TIMEOUT = Duration.ofSeconds(2);
 

@@ -1,5 +1,7 @@
 package dev.surety.cli.operator;
 
+import dev.surety.client.SuretyClient;
+import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -20,8 +22,8 @@ public final class ReadCommand implements Callable<Integer> {
   @Option(
       names = "--from",
       paramLabel = "OFFSET",
-      description = "A negative one counts from the end. Default: 0.")
-  private long fromOffset;
+      description = "A negative one counts from the end. Default: the first record left, or 0 with --json.")
+  private @Nullable Long fromOffset;
 
   @Option(names = "--limit", paramLabel = "COUNT", description = "Default: every record.")
   private long limit = Long.MAX_VALUE;
@@ -31,9 +33,17 @@ public final class ReadCommand implements Callable<Integer> {
     connection.runQuery(
         (client, output) ->
             output.printTable(
-                client.listRecords(stream, fromOffset, limit).iterator(),
+                client.listRecords(stream, selectOffset(client, output), limit).iterator(),
                 RecordColumns.COLUMNS,
                 "No records"));
     return 0;
+  }
+
+  /** JSON is an export, which fails rather than lack the trimmed records unnoticed. */
+  private long selectOffset(SuretyClient client, Output output) {
+    if (fromOffset != null) {
+      return fromOffset;
+    }
+    return output.isJson() ? 0 : SuretyClient.FIRST_RECORD;
   }
 }

@@ -13,9 +13,10 @@ import picocli.CommandLine.Option;
 /** Commands about whole streams. */
 @Command(
     name = "streams",
-    description = "List and erase streams, and find the heaviest.",
+    description = "List and erase streams, set their retention, and find the heaviest.",
     subcommands = {
-      ErasureCommands.Erase.class,
+      RetentionCommand.class,
+ErasureCommands.Erase.class,
       ErasureCommands.Show.class,
       ErasureCommands.ListAll.class
     })
@@ -85,7 +86,31 @@ public final class StreamsCommand {
         });
   }
 
-  private static Output.Column<JsonNode> createRateColumn(String heading, String field, int scale) {
+  @Command(name = "storage", description = "Estimate the size of each stream prefix, before compression.")
+  void showStorage(@Mixin Connection connection) throws IOException {
+    connection.runQuery(
+        (client, output) -> {
+          var progress = new ProgressReporter(output);
+          JsonNode storage = client.getAdmin().getStorage();
+          while (!storage.path("complete").asBoolean()) {
+            long streamCount = storage.findValues("stream_count").stream().mapToLong(JsonNode::asLong).sum();
+            progress.reportProgress(streamCount + " streams counted. Waiting for every partition");
+            RetentionCommand.sleepUntilNextPoll();
+            storage = client.getAdmin().getStorage();
+          }
+          output.printTable(
+              storage.path("prefixes").iterator(),
+              List.of(
+                  RetentionCommand.createPrefixColumn("(other)"),
+                  createColumn("STREAMS", "stream_count"),
+                  createColumn("RECORDS", "record_count"),
+                  createRateColumn("MIB", "estimated_bytes", 1.0 / (1 << 20)),
+                  RetentionCommand.createPeriodColumn("RETENTION", "retention_seconds")),
+              "No streams");
+        });
+  }
+
+  private static Output.Column<JsonNode> createRateColumn(String heading, String field, double scale) {
     return new Output.Column<>(
         heading, row -> String.format(Locale.ROOT, "%.2f", scale * row.path(field).asDouble()));
   }

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * Estimates what the streams of each prefix store. Keys are ordered by hash, so it takes a paced
  * pass over all heads, with a sample of each stream's records. Only a request starts one.
  */
-final class StorageEstimator {
+public final class StorageEstimator {
   private static final String SEPARATORS = "-_:/.";
   private static final int MAX_PREFIX_COUNT = 128;
   private static final int MAX_SAMPLE_COUNT = 256;
@@ -43,7 +43,7 @@ final class StorageEstimator {
 
   private final LeaderContext context;
   private final PartitionState state;
-  private final Map<String, PrefixStorage.Builder> prefixes = new TreeMap<>();
+  private final Map<String, PrefixStorage> prefixes = new TreeMap<>();
   private @Nullable StorageEstimate result;
   private boolean isRunning;
   private long startNs;
@@ -54,6 +54,12 @@ final class StorageEstimator {
   StorageEstimator(LeaderContext context) {
     this.context = context;
     state = context.state();
+  }
+
+  public static PrefixStorage addStorage(PrefixStorage sum, PrefixStorage added) {
+    return sum.toBuilder().setStreamCount(sum.getStreamCount() + added.getStreamCount())
+        .setRecordCount(sum.getRecordCount() + added.getRecordCount())
+        .setEstimatedBytes(sum.getEstimatedBytes() + added.getEstimatedBytes()).build();
   }
 
   /** Returns the last complete estimate, or the part that the first pass has read. */
@@ -103,20 +109,20 @@ final class StorageEstimator {
                 .sum()
             + head.getTrim().getIdCount() * (keyBytes + 2 * TYPICAL_ID_BYTES)
             + (long) (recordCount * sampleRecordBytes(keys, head, keyBytes));
-    addStorage(
-        selectPrefix(keys.getStream()),
-        PrefixStorage.newBuilder()
+    String prefix = selectPrefix(keys.getStream());
+    prefixes.merge(prefix,
+        PrefixStorage.newBuilder().setPrefix(prefix)
             .setStreamCount(1)
             .setRecordCount(recordCount)
-            .setEstimatedBytes(byteCount));
+            .setEstimatedBytes(byteCount).build(), StorageEstimator::addStorage);
     // Names such as UUIDs have a prefix each.
     if (prefixes.size() > MAX_PREFIX_COUNT) {
-      PrefixStorage.Builder smallest =
+      PrefixStorage smallest =
           Collections.min(
               prefixes.values().stream().filter(each -> !each.getPrefix().isEmpty()).toList(),
-              Comparator.comparingLong(PrefixStorage.Builder::getEstimatedBytes));
+              Comparator.comparingLong(PrefixStorage::getEstimatedBytes));
       prefixes.remove(smallest.getPrefix());
-      addStorage("", smallest);
+      prefixes.merge("", smallest.toBuilder().clearPrefix().build(), StorageEstimator::addStorage);
     }
   }
 
@@ -148,14 +154,6 @@ final class StorageEstimator {
     return length < stream.length() && length >= rulePrefix.length()
         ? stream.substring(0, length + 1)
         : rulePrefix;
-  }
-
-  private void addStorage(String prefix, PrefixStorage.Builder added) {
-    PrefixStorage.Builder sum =
-        prefixes.computeIfAbsent(prefix, key -> PrefixStorage.newBuilder().setPrefix(prefix));
-    sum.setStreamCount(sum.getStreamCount() + added.getStreamCount())
-        .setRecordCount(sum.getRecordCount() + added.getRecordCount())
-        .setEstimatedBytes(sum.getEstimatedBytes() + added.getEstimatedBytes());
   }
 
   private StorageEstimate buildEstimate(boolean isComplete) {

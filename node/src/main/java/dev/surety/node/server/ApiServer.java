@@ -1,5 +1,6 @@
 package dev.surety.node.server;
 
+import dev.surety.node.http.stream.RetentionRoutes;
 import dev.surety.node.auth.Authenticator;
 import dev.surety.node.auth.TokenFile;
 import dev.surety.node.http.ApiBackend;
@@ -64,6 +65,7 @@ public final class ApiServer implements AutoCloseable {
     routes.addAll(new TimerRoutes(api).listRoutes());
     routes.add(new UsageRoute(api).createRoute());
     routes.addAll(new ErasureRoutes(api).listRoutes());
+routes.addAll(new RetentionRoutes(api).listRoutes());
     routes.addAll(new ProcessorRoutes(api).listRoutes());
     routes.addAll(new ConfigurationRoutes(api).listRoutes());
     routes.addAll(new RecoveryRoutes(api).listRoutes());

@@ -38,7 +38,7 @@ components:
                     stream: {type: string}
                     offset: {type: integer}
                     obligation_id: {type: [string, "null"]}
-                    refusal: {enum: [too_late, already_withdrawn, changed, needs_reason, not_allowed, open, fulfilled, unproven, superseded, followed_up, replaced, already_rerun, undeclared_timer, newer_timer, predates_upgrade, predates_restore, may_precede_registration, too_early, not_listed, rescheduled, overdue, withdrawn, unknown_provider, null]}
+                    refusal: {enum: [too_late, already_withdrawn, changed, needs_reason, not_allowed, open, fulfilled, unproven, superseded, followed_up, replaced, already_rerun, undeclared_timer, newer_timer, trimmed, predates_upgrade, predates_restore, may_precede_registration, too_early, not_listed, rescheduled, overdue, withdrawn, unknown_provider, null]}
               next_page_token: {type: [string, "null"]}
     TimerPage:
       description: The timers of one page. Repeat the request with next_page_token until that is null
@@ -221,9 +221,11 @@ components:
         processor_version: {type: integer}
     Stream:
       type: object
-      required: [stream, next_offset, open_obligation_count, processors]
+      required: [stream, first_offset, next_offset, trim_blocker, open_obligation_count, processors]
       properties:
         stream: {type: string}
+        first_offset: {type: integer, description: The earlier records are trimmed}
+        trim_blocker: {enum: [processor, open_obligation, operator_decision, cleanup, null], description: What kept the first record beyond the retention at the last check}
         next_offset: {type: integer}
         open_obligation_count: {type: integer}
         discarded_timer_count: {type: integer, description: Future timers of events that were imported without keep_timers}
@@ -692,7 +694,7 @@ paths:
       summary: Read a page of records, or follow the stream as server-sent events
       x-scope: read
       parameters:
-        - {name: from, in: query, description: A negative offset counts from the end, schema: {type: integer, default: 0}}
+        - {name: from, in: query, description: "A negative offset counts from the end. A trimmed one gives 410. Default: the first record that is left", schema: {type: integer}}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}}
         - {name: Last-Event-ID, in: header, description: "A live tail resumes after the event with this id. 409 if the stream no longer has that record, and for a bare offset after a restore or forced recovery", schema: {type: string}}
       responses:
@@ -702,10 +704,11 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [records, next_offset, end_offset]
+                required: [records, first_offset, next_offset, end_offset]
                 properties:
                   records: {type: array, items: {$ref: "#/components/schemas/Record"}}
                   next_offset: {type: integer}
+                  first_offset: {type: integer, description: The stream's earlier records are trimmed}
                   end_offset: {type: integer, description: The stream's length}
             text/event-stream: {schema: {type: string, description: Each event's id is OFFSET-HASH and its data is a Record}}
         default: *problem
@@ -981,6 +984,76 @@ paths:
         - {$ref: "#/components/parameters/page_token"}
       requestBody: {$ref: "#/components/requestBodies/Comment"}
       responses: {"200": {$ref: "#/components/responses/TimerPage"}, default: *problem}
+  /v1/retention:
+    get:
+      operationId: getRetention
+      summary: The retention rules, and the progress of trimming
+      x-scope: read
+      responses: &retentionResponses
+        "200":
+          description: A change is answered once every partition has committed it
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [rules, pending_partition_count, backlog_ms, scheduled_stream_count, trimmed_record_count, blocked_stream_count, complete]
+                properties:
+                  rules:
+                    type: array
+                    items:
+                      type: object
+                      required: [prefix, retention_seconds, deduplication_seconds]
+                      properties: &retentionRule
+                        prefix: {type: string, description: A stream follows the rule with its longest prefix. Empty matches all}
+                        retention_seconds: {type: [integer, "null"], minimum: 1, description: Settled history is deleted at this age. Null keeps it}
+                        deduplication_seconds: {type: [integer, "null"], minimum: 1, description: "Event ids are deleted at this age, which is at least the retention. Null keeps them"}
+                  pending_partition_count: {type: integer, description: Partitions that have not yet deleted all that the current rules allow}
+                  backlog_ms: {type: integer, description: The longest time for which a partition has had trims due without a break}
+                  scheduled_stream_count: {type: integer, description: Streams that were checked after the last change of the rules}
+                  trimmed_record_count: {type: integer}
+                  blocked_stream_count: {type: integer, description: Streams with a trim_blocker}
+                  complete: {type: boolean, description: Every partition has reported}
+        default: *problem
+    put:
+      operationId: setRetention
+      summary: Replace the rule of a prefix. Deletions cannot be undone
+      x-scope: admin
+      requestBody: {required: true, content: {application/json: {schema: {type: object, properties: *retentionRule}}}}
+      responses: *retentionResponses
+    delete:
+      operationId: removeRetention
+      summary: Remove the rule of a prefix, whose streams then follow that of a shorter one
+      x-scope: admin
+      parameters: [{name: prefix, in: query, schema: {type: string, default: ""}}]
+      responses: *retentionResponses
+  /v1/storage:
+    get:
+      operationId: getStorage
+      summary: The estimated size of each stream prefix, largest first
+      x-scope: read
+      responses:
+        "200":
+          description: A request starts a paced pass over the streams, unless the last one is recent
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [prefixes, complete]
+                properties:
+                  prefixes:
+                    type: array
+                    items:
+                      type: object
+                      required: [prefix, stream_count, record_count, estimated_bytes, retention_seconds, deduplication_seconds]
+                      properties:
+                        prefix: {type: string, description: "A name up to its first -, _, :, / or period, or its rule's longer prefix. Empty for all other streams"}
+                        stream_count: {type: integer}
+                        record_count: {type: integer}
+                        estimated_bytes: {type: integer, description: "For one replica, before compression"}
+                        retention_seconds: {type: [integer, "null"]}
+                        deduplication_seconds: {type: [integer, "null"]}
+                  complete: {type: boolean, description: Every partition has counted all its streams}
+        default: *problem
   /v1/usage:
     get:
       operationId: getUsage
@@ -1017,7 +1090,7 @@ paths:
         - {name: since, in: query, description: The earliest settled_at. An RFC 3339 timestamp or a date in UTC, schema: {type: string}}
         - {name: until, in: query, description: The exclusive upper bound of settled_at, schema: {type: string}}
         - *limit
-        - {name: cursor, in: query, description: From a page with the same filters. 409 after a restore, schema: {type: string}}
+        - {name: cursor, in: query, description: From a page with the same filters. 409 after a restore. 410 if outcomes after it are trimmed, schema: {type: string}}
       responses:
         "200":
           description: One page, which may be short or empty before the end

@@ -1,5 +1,6 @@
 package dev.surety.node.http.provider;
 
+import dev.surety.node.http.ConfigurationBarrier;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonGenerator;

@@ -1,5 +1,6 @@
 package dev.surety.node.http.provider;
 
+import dev.surety.node.http.ConfigurationBarrier;
 import com.google.protobuf.ByteString;
 import dev.surety.connectors.ConfigurationException;
 import dev.surety.connectors.ProviderConfiguration;

@@ -136,7 +136,7 @@ public final class EventRoutes {
               });
     }
     // An empty batch stores nothing, so a read of the stream's end decides it.
-    return api.runRequest(request.toBuilder().setRead(ReadRequest.getDefaultInstance()).build())
+    return api.runRequest(request.toBuilder().setRead(ReadRequest.newBuilder().setFromOffset(-1)).build())
         .thenApply(
             response -> {
               long endOffset = response.getRead().getEndOffset();
@@ -174,7 +174,7 @@ public final class EventRoutes {
   }
 
   private void readEvents(Exchange exchange) {
-    long fromOffset = exchange.getLong("from", 0, -MAX_OFFSET, MAX_OFFSET);
+    long fromOffset = exchange.getLong("from", /* the first retained record */ -MAX_OFFSET, -MAX_OFFSET, MAX_OFFSET);
     int limit = (int) exchange.getLong("limit", DEFAULT_PAGE_SIZE, 1, Limits.MAX_PAGE_SIZE);
     String accept = exchange.getRequest().headers().get(HttpHeaderNames.ACCEPT);
     if (accept != null && accept.contains(LiveTail.MEDIA_TYPE)) {
@@ -197,7 +197,8 @@ public final class EventRoutes {
           }
           json.writeEndArray();
           json.writeNumberField("next_offset", page.getFirstOffset() + page.getRecordsCount());
-          json.writeNumberField("end_offset", page.getEndOffset());
+          json.writeNumberField("first_offset", page.getRetainedOffset());
+json.writeNumberField("end_offset", page.getEndOffset());
         });
   }
 

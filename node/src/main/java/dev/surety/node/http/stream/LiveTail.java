@@ -146,6 +146,10 @@ final class LiveTail {
       endStream();
       return;
     }
+    if (failure != null && failure.getCause() instanceof ApiException error && error.getStatus() == 410) {
+      endStream(); // The client gets the error when it reconnects.
+      return;
+    }
     if (failure != null || !isTokenValid()) {
       retryLater();
       return;

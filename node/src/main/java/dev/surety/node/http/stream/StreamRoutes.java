@@ -1,5 +1,6 @@
 package dev.surety.node.http.stream;
 
+import dev.surety.protocol.TrimBlocker;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.protobuf.ByteString;
 import dev.surety.core.processor.Failures;
@@ -188,7 +189,10 @@ public final class StreamRoutes {
         (json, response) -> {
           StreamHead head = response.getStream().getHead();
           json.writeStringField("stream", exchange.getStream());
-          json.writeNumberField("next_offset", head.getNextOffset());
+          json.writeNumberField("first_offset", head.getFirstOffset());
+json.writeNumberField("next_offset", head.getNextOffset());
+TrimBlocker blocker = head.getTrim().getBlocker();
+json.writeStringField("trim_blocker", blocker == TrimBlocker.TRIM_BLOCKER_NONE ? null : WireNames.getName(blocker));
           json.writeNumberField("open_obligation_count", head.getOpenObligationCount());
           json.writeNumberField("discarded_timer_count", head.getDiscardedTimerCount());
           json.writeNumberField("overdue_timer_count", head.getOverdueTimerCount());

@@ -1,5 +1,6 @@
 package dev.surety.node.http.stream;
 
+import dev.surety.core.record.RecordDigests;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.surety.core.record.RecordEvents;
@@ -36,21 +37,11 @@ record TailId(long offset, String hash) {
   }
 
   static TailId createId(String stream, long offset, StreamRecord record) {
-    byte[] source = RecordEvents.getSource(record).getBytes(UTF_8);
-    MessageDigest digest;
-    try {
-      digest = MessageDigest.getInstance("SHA-256");
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("Every Java platform has SHA-256", e);
-    }
-    digest.update(
-        ByteBuffer.allocate(Long.BYTES + Integer.BYTES)
-            .putLong(record.getTimeMs())
-            .putInt(source.length)
-            .array());
-    digest.update(source);
-    digest.update(RecordEvents.getId(stream, offset, record).getBytes(UTF_8));
-    return new TailId(offset, HexFormat.of().formatHex(digest.digest(), 0, Long.BYTES));
+    return createId(offset, RecordDigests.digestIdentity(stream, offset, record));
+  }
+
+  static TailId createId(long offset, long digest) {
+    return new TailId(offset, HexFormat.of().toHexDigits(digest));
   }
 
   @Override

@@ -77,6 +77,9 @@ record TailStart(long firstOffset, long endOffset, @Nullable TailId previousId, 
     if (offset < 0 || offset >= position.getEndOffset()) {
       return CompletableFuture.completedFuture(Optional.empty());
     }
+    if (offset < position.getRetainedOffset()) {
+      return CompletableFuture.completedFuture(Optional.of(TailId.createId(offset, position.getLastTrimmedDigest())));
+    }
     return api.pages()
         .readRecords(stream, offset, 1)
         .thenApply(

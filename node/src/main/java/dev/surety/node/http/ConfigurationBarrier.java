@@ -1,8 +1,5 @@
-package dev.surety.node.http.provider;
+package dev.surety.node.http;
 
-import dev.surety.node.http.ApiContext;
-import dev.surety.node.http.ApiException;
-import dev.surety.node.http.ClusterStatistics;
 import dev.surety.protocol.ClusterMetadata;
 import dev.surety.protocol.PartitionStatistics;
 import java.util.List;
@@ -12,7 +9,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
 /** Waits until the partitions have applied a change that the metadata group has committed. */
-final class ConfigurationBarrier {
+public final class ConfigurationBarrier {
   private static final long TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
   private static final Executor POLL_DELAY =
       CompletableFuture.delayedExecutor(10, TimeUnit.MILLISECONDS);
@@ -23,7 +20,7 @@ final class ConfigurationBarrier {
    * Completes with {@code committed}, or fails with status 503 after the timeout or once only
    * partitions without a quorum remain.
    */
-  static CompletableFuture<ClusterMetadata> awaitPartitions(
+  public static CompletableFuture<ClusterMetadata> awaitPartitions(
       ApiContext api, ClusterMetadata committed) {
     long version = committed.getConfiguration().getVersion();
     return pollPartitions(api, version, System.nanoTime() + TIMEOUT_NS).thenApply(_ -> committed);
