@@ -472,7 +472,8 @@ public final class AdminClient {
    * @param retention the age at which settled history is deleted
    * @param deduplication the age from which a repeated append is a new event
    */
-  public JsonNode setRetention(String prefix, @Nullable Duration retention, @Nullable Duration deduplication) {
+  public JsonNode setRetention(
+      String prefix, @Nullable Duration retention, @Nullable Duration deduplication) {
     ObjectNode body = JsonNodeFactory.instance.objectNode().put("prefix", prefix);
     if (retention != null) {
       body.put("retention_seconds", roundUpToSeconds(retention));
@@ -485,7 +486,8 @@ public final class AdminClient {
 
   /** Its streams then follow the rule of a shorter prefix, which can delete their history. */
   public JsonNode removeRetention(String prefix) {
-    return transport.fetchJson(Request.create("DELETE", "retention").withQuery("prefix", prefix).withoutRepeat());
+    return transport.fetchJson(
+        Request.create("DELETE", "retention").withQuery("prefix", prefix).withoutRepeat());
   }
 
   /** Returns the estimated size of each stream prefix. Repeat it until {@code complete} is true. */

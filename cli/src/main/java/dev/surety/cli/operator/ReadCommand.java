@@ -1,9 +1,9 @@
 package dev.surety.cli.operator;
 
 import dev.surety.client.SuretyClient;
-import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -22,7 +22,8 @@ public final class ReadCommand implements Callable<Integer> {
   @Option(
       names = "--from",
       paramLabel = "OFFSET",
-      description = "A negative one counts from the end. Default: the first record left, or 0 with --json.")
+      description =
+          "A negative one counts from the end. Default: the first record left, or 0 with --json.")
   private @Nullable Long fromOffset;
 
   @Option(names = "--limit", paramLabel = "COUNT", description = "Default: every record.")

@@ -70,7 +70,8 @@ final class RetentionCommand implements Callable<Integer> {
     } else if (prefix != null || deduplicationAge != null) {
       throw connection.createUsageError("--prefix and --deduplication need an AGE");
     } else {
-      connection.runQuery((client, output) -> printStatus(output, client.getAdmin().getRetention()));
+      connection.runQuery(
+          (client, output) -> printStatus(output, client.getAdmin().getRetention()));
     }
     return 0;
   }

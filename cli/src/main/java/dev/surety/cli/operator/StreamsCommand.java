@@ -86,14 +86,17 @@ public final class StreamsCommand {
         });
   }
 
-  @Command(name = "storage", description = "Estimate the size of each stream prefix, before compression.")
+  @Command(
+      name = "storage",
+      description = "Estimate the size of each stream prefix, before compression.")
   void showStorage(@Mixin Connection connection) throws IOException {
     connection.runQuery(
         (client, output) -> {
           var progress = new ProgressReporter(output);
           JsonNode storage = client.getAdmin().getStorage();
           while (!storage.path("complete").asBoolean()) {
-            long streamCount = storage.findValues("stream_count").stream().mapToLong(JsonNode::asLong).sum();
+            long streamCount =
+                storage.findValues("stream_count").stream().mapToLong(JsonNode::asLong).sum();
             progress.reportProgress(streamCount + " streams counted. Waiting for every partition");
             RetentionCommand.sleepUntilNextPoll();
             storage = client.getAdmin().getStorage();
@@ -110,7 +113,8 @@ public final class StreamsCommand {
         });
   }
 
-  private static Output.Column<JsonNode> createRateColumn(String heading, String field, double scale) {
+  private static Output.Column<JsonNode> createRateColumn(
+      String heading, String field, double scale) {
     return new Output.Column<>(
         heading, row -> String.format(Locale.ROOT, "%.2f", scale * row.path(field).asDouble()));
   }

@@ -14,16 +14,16 @@ import java.util.TreeMap;
 public final class RetentionRules {
   public static final long MAX_PERIOD_SECONDS = 36_500L * 86_400;
 
-  public static final String UPGRADE_MESSAGE = "Retention needs feature version 3. Finish upgrading the nodes";
+  public static final String UPGRADE_MESSAGE =
+      "Retention needs feature version 3. Finish upgrading the nodes";
 
-private static final int MAX_RULE_COUNT = 256;
+  private static final int MAX_RULE_COUNT = 256;
 
   private RetentionRules() {}
 
   static void changeRules(ClusterMetadata.Builder next, MetadataCommand command) {
     if (!Rule.RETENTION.holdsAt(command.getFeatureVersion())) {
-      throw new InvalidInputException(
-          ErrorCode.ERROR_CODE_CONFLICT, UPGRADE_MESSAGE);
+      throw new InvalidInputException(ErrorCode.ERROR_CODE_CONFLICT, UPGRADE_MESSAGE);
     }
     SortedMap<String, RetentionRule> rules = new TreeMap<>();
     next.getConfiguration()

@@ -57,9 +57,11 @@ public final class StorageEstimator {
   }
 
   public static PrefixStorage addStorage(PrefixStorage sum, PrefixStorage added) {
-    return sum.toBuilder().setStreamCount(sum.getStreamCount() + added.getStreamCount())
+    return sum.toBuilder()
+        .setStreamCount(sum.getStreamCount() + added.getStreamCount())
         .setRecordCount(sum.getRecordCount() + added.getRecordCount())
-        .setEstimatedBytes(sum.getEstimatedBytes() + added.getEstimatedBytes()).build();
+        .setEstimatedBytes(sum.getEstimatedBytes() + added.getEstimatedBytes())
+        .build();
   }
 
   /** Returns the last complete estimate, or the part that the first pass has read. */
@@ -110,11 +112,15 @@ public final class StorageEstimator {
             + head.getTrim().getIdCount() * (keyBytes + 2 * TYPICAL_ID_BYTES)
             + (long) (recordCount * sampleRecordBytes(keys, head, keyBytes));
     String prefix = selectPrefix(keys.getStream());
-    prefixes.merge(prefix,
-        PrefixStorage.newBuilder().setPrefix(prefix)
+    prefixes.merge(
+        prefix,
+        PrefixStorage.newBuilder()
+            .setPrefix(prefix)
             .setStreamCount(1)
             .setRecordCount(recordCount)
-            .setEstimatedBytes(byteCount).build(), StorageEstimator::addStorage);
+            .setEstimatedBytes(byteCount)
+            .build(),
+        StorageEstimator::addStorage);
     // Names such as UUIDs have a prefix each.
     if (prefixes.size() > MAX_PREFIX_COUNT) {
       PrefixStorage smallest =

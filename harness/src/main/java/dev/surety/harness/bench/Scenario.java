@@ -167,6 +167,12 @@ record Scenario(String name, Control control, Body body, List<Figure> figures) {
             ResidentDeployScenario::run,
             new Figure("resume_p99_ms", 20_000, 12_000),
             new Figure("refused_append_count", 0, 0)),
+        create(
+            RetentionScenario.NAME,
+            Control.FULL,
+            RetentionScenario::run,
+            new Figure("disk_ratio", 1.3, 1.1),
+            new Figure("append_p99_ms", 100, 20)),
         create(LoadCurveScenario.NAME, Control.NONE, LoadCurveScenario::run),
         create(
             "soak",

@@ -6,6 +6,7 @@ import dev.surety.harness.check.CheckOptions;
 import dev.surety.harness.check.Checker;
 import dev.surety.harness.check.ClockOffsets;
 import dev.surety.harness.check.Findings;
+import dev.surety.harness.check.RecordCopies;
 import dev.surety.harness.check.SendLog;
 import dev.surety.harness.check.Verdict;
 import dev.surety.harness.cluster.ClusterClient;
@@ -44,6 +45,7 @@ public final class Testbed implements AutoCloseable {
   private final EffectTracker tracker;
   private final Findings findings = new Findings();
   private @Nullable LoadRun abandonedRun;
+  private @Nullable RecordCopies copies;
   private final Duration initialClockLag;
   private final SplittableRandom seeds = Seeds.createGenerator();
   private final String streamPrefix = HexFormat.of().toHexDigits(seeds.nextInt());
@@ -189,6 +191,13 @@ public final class Testbed implements AutoCloseable {
         .toList();
   }
 
+  /** The checker reads trimmed records from the result, which is closed with this testbed. */
+  RecordCopies createRecordCopies() throws IOException {
+    copies = new RecordCopies(directory);
+    copies.attachClient(client);
+    return copies;
+  }
+
   long getOpenCount(String provider) {
     return client.getProviderStatus(provider).path("open_count").asLong();
   }
@@ -259,6 +268,9 @@ public final class Testbed implements AutoCloseable {
   public void close() throws IOException {
     generator.close();
     sendLog.close();
+    if (copies != null) {
+      copies.close();
+    }
   }
 
   private static boolean hasAllEffects(TrackedRun tracked) {

@@ -1,6 +1,7 @@
 package dev.surety.harness.chaos;
 
 import dev.surety.harness.check.Findings;
+import dev.surety.harness.check.RecordCopies;
 import dev.surety.harness.check.Violation.Kind;
 import dev.surety.harness.cluster.ClusterClient;
 import dev.surety.harness.cluster.ClusterException;
@@ -38,6 +39,8 @@ final class LocalTarget implements ChaosTarget {
   private final NodeFaults nodeFaults;
   private final WorkerFaults workerFaults;
   private final ErasureFaults erasures;
+  private final RecordCopies copies;
+  private final TrimFault trims;
   private final Map<Fault, String> unavailableFaults = new EnumMap<>(Fault.class);
 
   /** Starts no process. */
@@ -77,6 +80,9 @@ final class LocalTarget implements ChaosTarget {
         installShim(
             "DISK", cluster::getDataDirectory, Fault.SLOW_DISK, Fault.FULL_DISK, Fault.READ_ERROR);
     nodeFaults = new NodeFaults(cluster, shape, links, diskShim, timeline, findings);
+    copies = new RecordCopies(directory);
+    copies.attachClient(cluster.getClient());
+    trims = new TrimFault(cluster, nodeFaults, copies, timeline);
     archiveShim = installArchiveShim();
     RestoreProcedure.createWitnessDirectories(cluster);
     if (archiveUrl == null) {
@@ -131,7 +137,13 @@ final class LocalTarget implements ChaosTarget {
   public void injectFaults(FaultSchedule schedule, Duration duration, Clients clients)
       throws IOException {
     Map<Fault.Track, FaultInjector> injectors = new EnumMap<>(Fault.Track.class);
-    injectors.put(Fault.Track.NODES, createNodeInjector(clients));
+    FaultInjector nodeInjector = createNodeInjector(clients);
+    FaultInjector trimInjector = trims.createInjector(clients.getStreamPrefix());
+    injectors.put(
+        Fault.Track.NODES,
+        (fault, random, outages) ->
+            (fault == Fault.TRIM ? trimInjector : nodeInjector)
+                .injectFault(fault, random, outages));
     injectors.put(Fault.Track.WORKERS, workerFaults);
     injectors.put(Fault.Track.ERASURES, erasures.createInjector(clients));
     injectors.put(Fault.Track.CLIENTS, new ClientFaults(cluster, clients, timeline));
@@ -150,6 +162,7 @@ final class LocalTarget implements ChaosTarget {
     workerFaults.restartCrashedWorkers();
     nodeFaults.waitForRecovery();
     erasures.finishErasures();
+trims.finishTrims(findings);
   }
 
   @Override
@@ -168,13 +181,14 @@ final class LocalTarget implements ChaosTarget {
   public void close() throws IOException {
     cluster.close();
     links.close();
+    copies.close();
   }
 
   private FaultInjector createNodeInjector(Clients clients) {
     if (archiveUrl == null) {
       return nodeFaults;
     }
-    var procedure = new RestoreProcedure(cluster, archiveUrl, clients, timeline);
+    var procedure = new RestoreProcedure(cluster, archiveUrl, clients, copies, timeline);
     var disasters = new DisasterFaults(cluster, nodeFaults, procedure, clients, timeline);
     return (fault, random, outages) ->
         (fault.isDisaster() ? disasters : nodeFaults).injectFault(fault, random, outages);

@@ -1,5 +1,6 @@
 package dev.surety.harness.chaos;
 
+import dev.surety.harness.check.RecordCopies;
 import dev.surety.harness.cluster.ClusterClient;
 import dev.surety.harness.cluster.ClusterException;
 import dev.surety.harness.cluster.ClusterOptions;
@@ -26,12 +27,19 @@ final class RestoreProcedure {
   private final LocalCluster cluster;
   private final String archiveUrl;
   private final Clients clients;
+  private final RecordCopies copies;
   private final Timeline timeline;
   private long imageStartMicros = Long.MAX_VALUE;
   private long providerLogPosition;
   private int changeCount;
 
-  RestoreProcedure(LocalCluster cluster, String archiveUrl, Clients clients, Timeline timeline) {
+  RestoreProcedure(
+      LocalCluster cluster,
+      String archiveUrl,
+      Clients clients,
+      RecordCopies copies,
+      Timeline timeline) {
+    this.copies = copies;
     this.cluster = cluster;
     this.archiveUrl = archiveUrl;
     this.clients = clients;
@@ -72,6 +80,7 @@ final class RestoreProcedure {
   /** Takes a ready, restored cluster through the remaining steps, and starts the clients on it. */
   void resumeWork(LocalCluster restored) throws IOException {
     ClusterClient client = restored.getClient();
+    copies.attachClient(client);
     Instant endTime = restored.getArchiveEndTime();
     AppendHistory appends = clients.getAppends();
     appends.findLostEvents(client::getJson, endTime, imageStartMicros);

@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLSocketFactory;
@@ -43,6 +44,7 @@ public final class ClusterClient {
   // HttpsURLConnection reuses a connection only for the same factory instance.
   private final @Nullable SSLSocketFactory socketFactory;
   private final AtomicInteger nextNodeIndex = new AtomicInteger();
+  private volatile @Nullable Function<String, JsonNode> goneHandler;
 
   public ClusterClient(List<URI> nodeUrls, String token) {
     this(nodeUrls, token, null);
@@ -92,6 +94,13 @@ public final class ClusterClient {
     return "/v1/streams/" + URLEncoder.encode(stream, UTF_8).replace("+", "%20");
   }
 
+  /**
+   * {@code handler} gets the path of each {@link #getJson(String)} with status 410, and answers it.
+   */
+  public void setGoneHandler(Function<String, JsonNode> handler) {
+    goneHandler = handler;
+  }
+
   /** Sends one GET request to one node, without a retry. */
   public JsonNode getJson(URI nodeUrl, String path, Duration timeout) throws IOException {
     return exchange(nodeUrl, "GET", path, new byte[0], timeout).parseJson();
@@ -119,6 +128,10 @@ public final class ClusterClient {
       boolean retryable = true;
       try {
         Reply reply = exchange(nodeUrl, method, path, body, REQUEST_TIMEOUT);
+        Function<String, JsonNode> handler = goneHandler;
+        if (reply.status == 410 && method.equals("GET") && handler != null) {
+          return handler.apply(path);
+        }
         retryable = reply.status == 429 || reply.status >= 500;
         return reply.parseJson();
       } catch (IOException e) {

@@ -33,10 +33,15 @@ public record ClusterStatistics(int partitionCount, Map<Integer, PartitionStatis
   /** Also asks each partition for its {@code streamCount} heaviest streams with the prefix. */
   public static CompletableFuture<ClusterStatistics> collectStatistics(
       ApiContext api, int streamCount, String streamPrefix) {
-    return collectStatistics(api, GetStatisticsRequest.newBuilder().setTopStreamCount(streamCount).setTopStreamPrefix(streamPrefix));
+    return collectStatistics(
+        api,
+        GetStatisticsRequest.newBuilder()
+            .setTopStreamCount(streamCount)
+            .setTopStreamPrefix(streamPrefix));
   }
 
-  public static CompletableFuture<ClusterStatistics> collectStatistics(ApiContext api, GetStatisticsRequest.Builder query) {
+  public static CompletableFuture<ClusterStatistics> collectStatistics(
+      ApiContext api, GetStatisticsRequest.Builder query) {
     PartitionRequest request = PartitionRequest.newBuilder().setGetStatistics(query).build();
     int partitionCount = api.backend().router().getPartitionCount();
     List<CompletableFuture<PartitionResponse>> responses =

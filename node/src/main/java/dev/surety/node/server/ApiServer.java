@@ -1,6 +1,5 @@
 package dev.surety.node.server;
 
-import dev.surety.node.http.stream.RetentionRoutes;
 import dev.surety.node.auth.Authenticator;
 import dev.surety.node.auth.TokenFile;
 import dev.surety.node.http.ApiBackend;
@@ -26,6 +25,7 @@ import dev.surety.node.http.provider.ProviderRoutes;
 import dev.surety.node.http.stream.ErasureRoutes;
 import dev.surety.node.http.stream.EventRoutes;
 import dev.surety.node.http.stream.MultiAppendRoute;
+import dev.surety.node.http.stream.RetentionRoutes;
 import dev.surety.node.http.stream.StreamRoutes;
 import dev.surety.node.http.stream.TimerRoutes;
 import dev.surety.node.http.stream.UsageRoute;

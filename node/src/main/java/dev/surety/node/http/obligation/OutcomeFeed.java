@@ -69,8 +69,9 @@ final class OutcomeFeed {
           OutcomeCursor.newBuilder()
               .setRecoveryCount(recoveryCount)
               .setRecoveryId(metadata.getConfiguration().getRecoveryId())
-              .setStartedAtMs(filter.getSinceMs() == 0 ? api.backend().clock().getTimeRange().latestMs() : 0)
-.addAllPositions(Collections.nCopies(metadata.getPartitionsCount(), 0L));
+              .setStartedAtMs(
+                  filter.getSinceMs() == 0 ? api.backend().clock().getTimeRange().latestMs() : 0)
+              .addAllPositions(Collections.nCopies(metadata.getPartitionsCount(), 0L));
       return;
     }
     PageToken token =
@@ -135,7 +136,8 @@ final class OutcomeFeed {
         PartitionRequest.newBuilder()
             .setReadOutcomes(
                 filter.toBuilder()
-                    .setPosition(cursor.getPositions(partition)).setStartedAtMs(cursor.getStartedAtMs())
+                    .setPosition(cursor.getPositions(partition))
+                    .setStartedAtMs(cursor.getStartedAtMs())
                     .setLimit(limit - items.size()))
             .build();
     exchange.whenComplete(

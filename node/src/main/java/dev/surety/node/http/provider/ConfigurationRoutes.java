@@ -1,6 +1,5 @@
 package dev.surety.node.http.provider;
 
-import dev.surety.node.http.ConfigurationBarrier;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonGenerator;
@@ -10,6 +9,7 @@ import dev.surety.connectors.ProviderEntries;
 import dev.surety.core.metadata.OriginRules;
 import dev.surety.node.cluster.ProviderUpdater;
 import dev.surety.node.http.ApiContext;
+import dev.surety.node.http.ConfigurationBarrier;
 import dev.surety.node.http.Exchange;
 import dev.surety.node.http.Json;
 import dev.surety.node.http.QueryParameters;

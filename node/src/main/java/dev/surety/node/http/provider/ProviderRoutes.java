@@ -1,6 +1,5 @@
 package dev.surety.node.http.provider;
 
-import dev.surety.node.http.ConfigurationBarrier;
 import com.google.protobuf.ByteString;
 import dev.surety.connectors.ConfigurationException;
 import dev.surety.connectors.ProviderConfiguration;
@@ -8,6 +7,7 @@ import dev.surety.core.schedule.ProviderStatus;
 import dev.surety.node.http.ApiContext;
 import dev.surety.node.http.ApiException;
 import dev.surety.node.http.ClusterStatistics;
+import dev.surety.node.http.ConfigurationBarrier;
 import dev.surety.node.http.Exchange;
 import dev.surety.node.http.Json;
 import dev.surety.node.http.RequestFields;

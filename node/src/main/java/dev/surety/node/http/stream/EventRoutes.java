@@ -174,7 +174,9 @@ public final class EventRoutes {
   }
 
   private void readEvents(Exchange exchange) {
-    long fromOffset = exchange.getLong("from", /* the first retained record */ -MAX_OFFSET, -MAX_OFFSET, MAX_OFFSET);
+    long fromOffset =
+        exchange.getLong(
+            "from", /* the first retained record */ -MAX_OFFSET, -MAX_OFFSET, MAX_OFFSET);
     int limit = (int) exchange.getLong("limit", DEFAULT_PAGE_SIZE, 1, Limits.MAX_PAGE_SIZE);
     String accept = exchange.getRequest().headers().get(HttpHeaderNames.ACCEPT);
     if (accept != null && accept.contains(LiveTail.MEDIA_TYPE)) {
@@ -198,7 +200,7 @@ public final class EventRoutes {
           json.writeEndArray();
           json.writeNumberField("next_offset", page.getFirstOffset() + page.getRecordsCount());
           json.writeNumberField("first_offset", page.getRetainedOffset());
-json.writeNumberField("end_offset", page.getEndOffset());
+          json.writeNumberField("end_offset", page.getEndOffset());
         });
   }
 

@@ -146,7 +146,9 @@ final class LiveTail {
       endStream();
       return;
     }
-    if (failure != null && failure.getCause() instanceof ApiException error && error.getStatus() == 410) {
+    if (failure != null
+        && failure.getCause() instanceof ApiException error
+        && error.getStatus() == 410) {
       endStream(); // The client gets the error when it reconnects.
       return;
     }

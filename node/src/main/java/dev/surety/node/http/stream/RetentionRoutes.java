@@ -1,9 +1,8 @@
 package dev.surety.node.http.stream;
 
-import dev.surety.core.query.StorageEstimator;
-import java.util.stream.IntStream;
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.surety.core.metadata.RetentionRules;
+import dev.surety.core.query.StorageEstimator;
 import dev.surety.core.state.RetentionPolicy;
 import dev.surety.node.http.ApiContext;
 import dev.surety.node.http.ApiException;
@@ -31,6 +30,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Sets and shows the retention rules, and estimates the storage of each stream prefix. */
 public final class RetentionRoutes {

@@ -1,6 +1,5 @@
 package dev.surety.node.http.stream;
 
-import dev.surety.protocol.TrimBlocker;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.protobuf.ByteString;
 import dev.surety.core.processor.Failures;
@@ -26,6 +25,7 @@ import dev.surety.protocol.PartitionResponse;
 import dev.surety.protocol.ProcessorFailure;
 import dev.surety.protocol.StreamHead;
 import dev.surety.protocol.StreamSummary;
+import dev.surety.protocol.TrimBlocker;
 import java.io.IOException;
 import java.util.HexFormat;
 import java.util.List;
@@ -190,9 +190,11 @@ public final class StreamRoutes {
           StreamHead head = response.getStream().getHead();
           json.writeStringField("stream", exchange.getStream());
           json.writeNumberField("first_offset", head.getFirstOffset());
-json.writeNumberField("next_offset", head.getNextOffset());
-TrimBlocker blocker = head.getTrim().getBlocker();
-json.writeStringField("trim_blocker", blocker == TrimBlocker.TRIM_BLOCKER_NONE ? null : WireNames.getName(blocker));
+          json.writeNumberField("next_offset", head.getNextOffset());
+          TrimBlocker blocker = head.getTrim().getBlocker();
+          json.writeStringField(
+              "trim_blocker",
+              blocker == TrimBlocker.TRIM_BLOCKER_NONE ? null : WireNames.getName(blocker));
           json.writeNumberField("open_obligation_count", head.getOpenObligationCount());
           json.writeNumberField("discarded_timer_count", head.getDiscardedTimerCount());
           json.writeNumberField("overdue_timer_count", head.getOverdueTimerCount());

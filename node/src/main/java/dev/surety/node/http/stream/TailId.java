@@ -1,14 +1,8 @@
 package dev.surety.node.http.stream;
 
 import dev.surety.core.record.RecordDigests;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import dev.surety.core.record.RecordEvents;
 import dev.surety.node.http.event.Refusals;
 import dev.surety.protocol.StreamRecord;
-import java.nio.ByteBuffer;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;

@@ -78,7 +78,8 @@ record TailStart(long firstOffset, long endOffset, @Nullable TailId previousId, 
       return CompletableFuture.completedFuture(Optional.empty());
     }
     if (offset < position.getRetainedOffset()) {
-      return CompletableFuture.completedFuture(Optional.of(TailId.createId(offset, position.getLastTrimmedDigest())));
+      return CompletableFuture.completedFuture(
+          Optional.of(TailId.createId(offset, position.getLastTrimmedDigest())));
     }
     return api.pages()
         .readRecords(stream, offset, 1)
