@@ -1,0 +1,105 @@
+package dev.surety.core;
+
+import static dev.surety.core.PartitionFixture.createEvent;
+import static dev.surety.protocol.ErrorCode.ERROR_CODE_TRIMMED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.surety.core.state.OutcomeLog;
+import dev.surety.core.state.Table;
+import dev.surety.protocol.Cause;
+import dev.surety.protocol.ObligationView;
+import dev.surety.protocol.PartitionRequest;
+import dev.surety.protocol.PartitionResponse;
+import dev.surety.protocol.ReadOutcomesRequest;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The outcome feed of a partition that trims the streams with one prefix. */
+class TrimmedFeedTest extends RetentionTestBase {
+  private long startMs;
+
+  @BeforeEach
+  void setRule() {
+    fixture.workerResponds = true;
+    startMs = fixture.getWallMs();
+    setRules(createRule("log-", RETENTION, Duration.ZERO));
+  }
+
+  @Test
+  void readerThatHasMissedATrimmedOutcomeGetsAnError() {
+    settleObligations("kept", 1);
+    settleObligations("log-", 1);
+    passRetention();
+
+    assertThat(
+            List.of(
+                createRequest().setStartedAtMs(startMs).setPosition(1),
+                createRequest().setStartedAtMs(startMs),
+                createRequest().setSinceMs(startMs)))
+        .allSatisfy(this::assertTrimmed);
+    assertThat(listStreams(createRequest().setStreamPrefix("kept"))).containsExactly("kept0");
+    assertThat(listStreams(createRequest().setPosition(2))).isEmpty();
+  }
+
+  @Test
+  void newReaderGetsWhatRemainsAlsoAfterTheRuleIsRemoved() {
+    settleObligations("log-", 1);
+    settleObligations("kept", 1);
+    passRetention();
+    setRules();
+
+    assertThat(listStreams(createRequest().setStartedAtMs(fixture.getWallMs())))
+        .containsExactly("kept0");
+  }
+
+  @Test
+  void deletesTheChunksBeforeTheFirstRemainingObligation() {
+    settleObligations("log-a", 2 * OutcomeLog.CHUNK_SIZE);
+    fixture.advanceTime(Duration.ofSeconds(1));
+    long keptMs = fixture.getWallMs();
+    settleObligations("kept", 1);
+    settleObligations("log-b", OutcomeLog.CHUNK_SIZE);
+    passRetention();
+    fixture.advanceTime(Duration.ofSeconds(2));
+    fixture.restart();
+
+    assertThat(countKeys(Table.OUTCOMES)).isEqualTo(2);
+    assertTrimmed(createRequest().setStartedAtMs(startMs).setPosition(1).setStreamPrefix("log-a"));
+    assertThat(listStreams(createRequest().setStartedAtMs(fixture.getWallMs()).setPosition(1)))
+        .containsExactly("kept0");
+    assertThat(listStreams(createRequest().setSinceMs(keptMs).setStreamPrefix("kept")))
+        .containsExactly("kept0");
+  }
+
+  private void settleObligations(String prefix, int count) {
+    for (int index = 0; index < count; index++) {
+      fixture.append(prefix + index, createEvent("1", "target"));
+    }
+    fixture.advanceTime(Duration.ofMillis(100));
+  }
+
+  private static ReadOutcomesRequest.Builder createRequest() {
+    return ReadOutcomesRequest.newBuilder()
+        .setLimit(500)
+        .setUntilMs(Long.MAX_VALUE)
+        .addCauses(Cause.CAUSE_NONE);
+  }
+
+  private void assertTrimmed(ReadOutcomesRequest.Builder request) {
+    assertThat(readOutcomes(request).getError().getCode()).isEqualTo(ERROR_CODE_TRIMMED);
+  }
+
+  private List<String> listStreams(ReadOutcomesRequest.Builder request) {
+    PartitionResponse response = readOutcomes(request);
+    assertThat(response.getOutcomes().getCaughtUp()).as("%s", response.getError()).isTrue();
+    return response.getOutcomes().getObligationsList().stream()
+        .map(ObligationView::getStream)
+        .toList();
+  }
+
+  private PartitionResponse readOutcomes(ReadOutcomesRequest.Builder request) {
+    return fixture.send(PartitionRequest.newBuilder().setReadOutcomes(request));
+  }
+}
