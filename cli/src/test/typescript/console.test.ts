@@ -330,6 +330,30 @@ test('an erasure is listed without the name of its stream', async () => {
   });
 });
 
+test('storage shows the rules and prefixes, and a timeline starts after the trimmed records', async () => {
+  const setRule = async (seconds: number) => {
+    const body = JSON.stringify({ prefix: '<b>log-', retention_seconds: seconds });
+    const headers = { authorization: `Bearer ${TOKEN}` };
+    assert.equal((await fetch(`${fixture.url}/v1/retention`, { method: 'PUT', body, headers })).status, 200);
+  };
+  await appendRecords('<b>log-1', 0, 3);
+  await setRule(1);
+  await usePage(async (page) => {
+    await openStream(page, '<b>log-1');
+    await page.getByText('Trimmed before offset 3').waitFor();
+    await setRule(86_400);
+    await appendRecords('<b>log-1', 3, 2);
+    await page.getByText('Offsets 3 to 4').waitFor();
+    await page.getByRole('link', { name: 'Storage', exact: true }).click();
+    await getPanel(page, 'Retention')
+      .getByRole('row', { name: /<b>log-.*1 d.*forever/ })
+      .waitFor();
+    await getPanel(page, 'Disk use by prefix')
+      .getByRole('row', { name: /<b>log-.* 1 2 .*%/ })
+      .waitFor();
+  });
+});
+
 test("a provider's accounts are listed by a prefix, with their limits", async () => {
   const changeAccounts = async (method: string, body: string | null) => {
     for (const name of ['<b>acme', 'initech']) {

@@ -50,7 +50,9 @@ export async function renderTimeline(name, firstOffset, length, parameters) {
       createElement(
         'span',
         'muted',
-        rows.length > 0 ? `Offsets ${String(startOffset)} to ${String(endOffset - 1)} of ${formatCount(length)} records` : '',
+        rows.length > 0
+          ? `Offsets ${String(startOffset)} to ${String(endOffset - 1)} of ${formatCount(length)} records`
+          : '',
       ),
       firstOffset > 0 ? createElement('span', 'muted', `Trimmed before offset ${String(firstOffset)}`) : null,
       firstOffset < length ? createLink('Start', 'stream', { name, offset: String(firstOffset) }) : null,
@@ -79,7 +81,11 @@ function readPage(name, firstOffset, length, parameters) {
     throw new Error(`offset: expected 0 to ${String(length - 1)}, actual "${parameters.get('offset') ?? ''}"`);
   }
   const startOffset = Math.max(offset, firstOffset);
-  return readRange(name, startOffset, Math.min(length, startOffset + PAGE_SIZE, Number(parameters.get('end') ?? length)));
+  return readRange(
+    name,
+    startOffset,
+    Math.min(length, startOffset + PAGE_SIZE, Number(parameters.get('end') ?? length)),
+  );
 }
 
 /**
@@ -91,7 +97,9 @@ function readPage(name, firstOffset, length, parameters) {
 async function readEnd(name, firstOffset, length) {
   const state = followed;
   const known =
-    state.range && state.range.startOffset + state.range.rows.length > firstOffset && (await isRangeCurrent(name, state.range, length))
+    state.range &&
+    state.range.startOffset + state.range.rows.length > firstOffset &&
+    (await isRangeCurrent(name, state.range, length))
       ? state.range
       : { startOffset: Math.max(0, length - PAGE_SIZE), rows: [] };
   const startOffset = Math.max(known.startOffset, firstOffset, length - MAX_FOLLOWED_COUNT);

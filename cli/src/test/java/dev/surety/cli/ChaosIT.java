@@ -52,7 +52,8 @@ class ChaosIT {
 
   @Test
   void findsNoViolationAcrossRestoresFromTheArchive(@TempDir Path directory) throws IOException {
-    String faults = "old_images restore_beside_old_cluster trim deploy ambiguous_calls erase_stream";
+    String faults =
+        "old_images restore_beside_old_cluster trim deploy ambiguous_calls erase_stream";
 
     JsonNode report = runChaos(directory, faults, "--duration=0s", "--each-fault");
 
@@ -61,7 +62,7 @@ class ChaosIT {
         .containsExactlyInAnyOrder(faults.split(" ", -1));
     assertThat(report.at("/checked/repeated_after_restore_count").asLong()).isPositive();
     assertThat(report.at("/checked/erased_effect_count").asLong()).isPositive();
-assertThat(report.at("/checked/trimmed_record_count").asLong()).isPositive();
+    assertThat(report.at("/checked/trimmed_record_count").asLong()).isPositive();
     assertThat(report.at("/checked/fulfilled_count").asLong()).isPositive();
   }
 

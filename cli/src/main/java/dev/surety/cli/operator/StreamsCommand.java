@@ -16,7 +16,7 @@ import picocli.CommandLine.Option;
     description = "List and erase streams, set their retention, and find the heaviest.",
     subcommands = {
       RetentionCommand.class,
-ErasureCommands.Erase.class,
+      ErasureCommands.Erase.class,
       ErasureCommands.Show.class,
       ErasureCommands.ListAll.class
     })

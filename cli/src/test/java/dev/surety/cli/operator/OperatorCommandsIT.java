@@ -222,6 +222,27 @@ class OperatorCommandsIT {
   }
 
   @Test
+  void setsARetentionOnlyAfterAConfirmation() throws Exception {
+    writeFile("note.json", "{\"id\":\"1\",\"type\":\"noted\"}");
+    runCommand("append short-1 note.json");
+    assertFailure("streams retention 1s --prefix short-", "cannot be undone");
+    assertFailure("streams retention 1d --deduplication 1h --yes", "must not be shorter");
+    assertFailure("streams retention 0s --yes", "at least 1s");
+    assertThat(runCommand("streams retention --json")).contains("\"rules\":[]");
+    assertThat(runCommand("streams storage")).containsPattern("short- +1 +1 +0.00 +forever");
+
+    assertThat(runCommand("streams retention 1s --prefix short- --deduplication 2d --yes"))
+        .containsPattern("short- +1s +2d");
+    waitForOutput("streams retention --json", "\"trimmed_record_count\":1");
+
+    assertThat(runCommand("read short-1")).isEmpty();
+    assertFailure("read short-1 --json", "starts at offset 1");
+    runCommand("streams retention off --prefix short-kept-");
+    assertFailure("streams retention --remove --prefix short-kept-", "older than 1s");
+    assertThat(runCommand("streams retention --remove --prefix short-")).doesNotContain("2d");
+  }
+
+  @Test
   void workerIsReadyOnlyWhileANodeHasAcceptedIt() throws Exception {
     startProcess(
         "worker --token-file worker-token --processors examples.jar --nodes http://127.0.0.1:%d --health-listen 127.0.0.1:%d"

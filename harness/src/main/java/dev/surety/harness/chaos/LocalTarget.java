@@ -162,7 +162,7 @@ final class LocalTarget implements ChaosTarget {
     workerFaults.restartCrashedWorkers();
     nodeFaults.waitForRecovery();
     erasures.finishErasures();
-trims.finishTrims(findings);
+    trims.finishTrims(findings);
   }
 
   @Override

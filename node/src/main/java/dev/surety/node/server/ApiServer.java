@@ -65,7 +65,7 @@ public final class ApiServer implements AutoCloseable {
     routes.addAll(new TimerRoutes(api).listRoutes());
     routes.add(new UsageRoute(api).createRoute());
     routes.addAll(new ErasureRoutes(api).listRoutes());
-routes.addAll(new RetentionRoutes(api).listRoutes());
+    routes.addAll(new RetentionRoutes(api).listRoutes());
     routes.addAll(new ProcessorRoutes(api).listRoutes());
     routes.addAll(new ConfigurationRoutes(api).listRoutes());
     routes.addAll(new RecoveryRoutes(api).listRoutes());

@@ -55,6 +55,11 @@ record Detector(String searchMethod, String argument, List<Path> additionalClass
     return new Detector("simulateErasureSeeds", violationPattern, List.of());
   }
 
+  /** As {@link #simulate}, with the seeds that trim history. */
+  static Detector simulateRetention(String violationPattern) {
+    return new Detector("simulateRetentionSeeds", violationPattern, List.of());
+  }
+
   /** As {@link #simulate}, with the seeds that run the billing processor. */
   static Detector simulateBilling(String violationPattern) {
     return new Detector("simulateBillingSeeds", violationPattern, List.of());

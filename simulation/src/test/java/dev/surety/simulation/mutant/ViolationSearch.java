@@ -55,6 +55,12 @@ public final class ViolationSearch {
         violationPattern);
   }
 
+  public static boolean simulateRetentionSeeds(String violationPattern) {
+    return searchSeeds(
+        index -> SimulatedCluster.runSeed(SimulatedCluster.FIRST_RETENTION_SEED + index),
+        violationPattern);
+  }
+
   public static boolean exploreRestores(String violationPattern) {
     Pattern expected = Pattern.compile(violationPattern);
     return Explorer.listContracts().stream()

@@ -136,7 +136,8 @@ public final class EventRoutes {
               });
     }
     // An empty batch stores nothing, so a read of the stream's end decides it.
-    return api.runRequest(request.toBuilder().setRead(ReadRequest.newBuilder().setFromOffset(-1)).build())
+    return api.runRequest(
+            request.toBuilder().setRead(ReadRequest.newBuilder().setFromOffset(-1)).build())
         .thenApply(
             response -> {
               long endOffset = response.getRead().getEndOffset();
