@@ -11,9 +11,11 @@ import dev.surety.protocol.ObligationRequest;
 import dev.surety.protocol.OperatorRequest;
 import dev.surety.protocol.OutcomeKind;
 import dev.surety.protocol.PartitionRequest;
+import dev.surety.protocol.RetentionRule;
 import dev.surety.protocol.SentEvents;
 import dev.surety.protocol.StreamRecord;
 import dev.surety.protocol.WaitReason;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -94,6 +96,28 @@ class SentEventTest extends OperatorTestBase {
             .getObligationSettled();
     assertThat(settled.getOutcome().getCause()).isEqualTo(Cause.CAUSE_DECLINED);
     assertThat(settled.getOutcome().getMessage()).isEqualTo("The stream is erased");
+  }
+
+  @Test
+  void recognizesARepeatAfterTheDeduplicationPeriod() {
+    sendWithoutAnswer();
+    var rule =
+        RetentionRule.newBuilder()
+            .setPrefix(TARGET)
+            .setRetentionMs(60_000)
+            .setDeduplicationMs(60_000);
+    fixture.forwardingFails = true;
+    fixture.configure(next -> next.addRetentionRules(rule));
+    for (int minute = 0; minute < 10; minute++) {
+      fixture.advanceTime(Duration.ofMinutes(1));
+    }
+    assertThat(listReceived()).isEmpty();
+
+    fixture.forwardingFails = false;
+    fixture.losesSentResponses = false;
+    runWorker();
+    assertThat(getOutcomeKind(1)).isEqualTo(OutcomeKind.OUTCOME_KIND_FULFILLED);
+    assertThat(listReceived()).isEmpty();
   }
 
   @Test

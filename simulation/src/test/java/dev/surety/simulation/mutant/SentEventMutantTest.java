@@ -21,6 +21,12 @@ class SentEventMutantTest extends MutantTest {
             "isOperatorChange(request)",
             Detector.runTest("core.SentEventTest#eachHalfWaitsForTheArchive")),
         new Mutant(
+            "POSITION_IS_IGNORED",
+            "core.stream.ReceiveApplier",
+            "origin.getSourceOffset() > skippedOffset",
+            "true",
+            Detector.runTest("core.SentEventTest#recognizesARepeatAfterTheDeduplicationPeriod")),
+        new Mutant(
             "WITHHELD_EVENT_IS_SENT",
             SENDER,
             ".setLookupOnly(head.getWithheld())",
