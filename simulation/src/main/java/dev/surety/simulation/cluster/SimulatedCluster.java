@@ -67,7 +67,7 @@ public final class SimulatedCluster {
    * The million seeds from this offset have a repeatable provider. It counts from 0 and from each
    * of the seeds above.
    */
-  public static final long REPEATABLE_SEED_OFFSET = 42_000_000;
+  public static final long REPEATABLE_SEED_OFFSET = 22_000_000;
 
   private static final long RANGE_SEED_COUNT = 100_000_000;
 
