@@ -446,6 +446,17 @@ test('zones are listed, with a warning for one that holds a majority', () =>
     assert.equal(await page.locator('p.warning', { hasText: 'holds most replicas' }).innerText(), warnings[0]);
   }));
 
+test('a rollout shows both versions side by side until its abort', () =>
+  usePage(async (page) => {
+    await fixture.post('/v1/processors/charge/rollout', '{"version":99,"percent":30}');
+    const panel = getPanel(page, 'Rollout of charge');
+    await panel.getByRole('columnheader', { name: 'Lost deliveries' }).waitFor();
+    await panel.getByRole('row', { name: '99 30% 0 0 0 0 0 0 0 0 0', exact: true }).waitFor();
+    assert.match(await panel.getByRole('row').nth(1).innerText(), /^\d+\s+70%\s+1\s/);
+    await fixture.post('/v1/processors/charge/abort', '');
+    await panel.waitFor({ state: 'detached' });
+  }));
+
 /** Answers each request for `path` with its present response, as `change` rewrites it. */
 async function rewriteResponse(page: Page, path: string, change: (body: string) => string): Promise<void> {
   const response = await fetch(fixture.url + path, { headers: { authorization: `Bearer ${TOKEN}` } });

@@ -9,6 +9,7 @@ const COLUMNS = [
   ['Events', 'event_count'],
   ['Failures', 'failure_count'],
   ['Parks', 'park_count'],
+  ['Lost deliveries', 'lost_delivery_count'],
   ['Fulfilled', 'fulfilled_count'],
   ['Expired', 'expired_count'],
   ['Failed', 'failed_count'],

@@ -105,6 +105,7 @@ export interface VersionFigures {
   event_count: Figure;
   failure_count: Figure;
   park_count: Figure;
+  lost_delivery_count: Figure;
   fulfilled_count: Figure;
   expired_count: Figure;
   failed_count: Figure;

@@ -100,6 +100,42 @@ class RolloutTest extends BuildTestBase {
   }
 
   @Test
+  void countsTheDeliveriesOfACanaryThatCrashes() {
+    setRollout(2, 100);
+    connectWorker(canary);
+    appendEvents("order1");
+    assertThat(canary.deliveries).hasSize(1);
+    canary.deliveries.clear();
+    fixture.partition.removeWorker(canary);
+    runWorkers();
+
+    assertStreamIsProcessed();
+    RolloutCounts counts = fixture.getStatistics().getProcessorsOrThrow("main").getRollout();
+    assertThat(counts.getCanary().getLostDeliveryCount()).isOne();
+    assertThat(counts.getRegistered().getLostDeliveryCount()).isZero();
+    assertThat(counts.getRegistered().getEventCount()).isOne();
+  }
+
+  @Test
+  void onlyTheCommandThatEndedTheLastRolloutCanBeRepeated() {
+    var abort = MetadataCommand.newBuilder().setAbortProcessorId("main");
+    var promote = MetadataCommand.newBuilder().setPromoteProcessorId("main");
+    for (int version = 2; version < 6; version += 2) {
+      setRollout(version, 5);
+      assertThat(applyCommand(abort)).isEmpty();
+      assertThat(applyCommand(abort)).isEmpty();
+      assertThat(applyCommand(promote)).contains("has no rollout");
+
+      setRollout(version + 1, 5);
+      assertThat(applyCommand(promote)).isEmpty();
+      assertThat(applyCommand(promote)).isEmpty();
+      assertThat(applyCommand(abort)).contains("is already promoted");
+    }
+    assertThat(Rollouts.listBarredVersions(fixture.partition.getConfiguration(), "main"))
+        .containsExactly(2, 4);
+  }
+
+  @Test
   void anotherStateVersionWaitsForThePromotion() {
     var incompatible = new Worker(2, 2, 22, List.of());
     setRollout(2, 100);
@@ -169,6 +205,8 @@ class RolloutTest extends BuildTestBase {
                   .setProcessors(0, next.getProcessors(0))
                   .clearRollouts()
                   .addAllRollouts(next.getRolloutsList())
+                  .clearPromotedRollouts()
+                  .addAllPromotedRollouts(next.getPromotedRolloutsList())
                   .clearAbortedRollouts()
                   .addAllAbortedRollouts(next.getAbortedRolloutsList()));
     }

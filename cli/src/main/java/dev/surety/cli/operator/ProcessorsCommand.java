@@ -236,7 +236,12 @@ public final class ProcessorsCommand {
       @Parameters(paramLabel = "PROCESSOR", converter = TextConverter.class) String id)
       throws IOException {
     connection.runCommand(
-        (client, output) -> printProcessor(output, client.getAdmin().promoteRollout(id)));
+        (client, output) ->
+            output.printResult(
+                client.getAdmin().promoteRollout(id),
+                () ->
+                    output.printLine(
+                        "Promoted. The highest version that has a worker takes every stream.")));
   }
 
   @Command(name = "abort", description = "End a rollout, and bar its version.")
@@ -245,7 +250,12 @@ public final class ProcessorsCommand {
       @Parameters(paramLabel = "PROCESSOR", converter = TextConverter.class) String id)
       throws IOException {
     connection.runCommand(
-        (client, output) -> printProcessor(output, client.getAdmin().abortRollout(id)));
+        (client, output) ->
+            output.printResult(
+                client.getAdmin().abortRollout(id),
+                () ->
+                    output.printLine(
+                        "Aborted. Its version commits nothing more, so stop its workers.")));
   }
 
   @Command(name = "resume", description = "End a pause.")

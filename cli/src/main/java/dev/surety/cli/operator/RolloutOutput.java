@@ -28,6 +28,9 @@ final class RolloutOutput {
           if (!rollout.isObject()) {
             output.printLine(
                 "No rollout. Version " + processor.path("version") + " is registered.");
+            for (JsonNode version : processor.path("barred_versions")) {
+              output.printLine("Version " + version + " was aborted, and gets no events.");
+            }
             return;
           }
           output.printLine(
@@ -45,6 +48,7 @@ final class RolloutOutput {
                   createCount("EVENTS", "event_count", complete),
                   createCount("FAILURES", "failure_count", complete),
                   createCount("PARKS", "park_count", complete),
+                  createCount("LOST DELIVERIES", "lost_delivery_count", complete),
                   createCount("FULFILLED", "fulfilled_count", complete),
                   createCount("EXPIRED", "expired_count", complete),
                   createCount("FAILED", "failed_count", complete),

@@ -24,6 +24,7 @@ import dev.surety.core.retention.OutcomeTrims;
 import dev.surety.core.retention.TrimApplier;
 import dev.surety.core.state.CommandResult;
 import dev.surety.core.state.PartitionState;
+import dev.surety.core.state.RolloutCounters;
 import dev.surety.core.state.StateObserver;
 import dev.surety.core.state.StreamWriter;
 import dev.surety.core.state.Table;
@@ -205,6 +206,10 @@ public final class StateMachine {
               : appends.applyAppend(stream, command.getAppend());
       case SETTLE_SENT_EVENTS ->
           SentEventApplier.applySettle(stream, command.getSettleSentEvents());
+      case COUNT_LOST_DELIVERIES -> {
+        RolloutCounters.countLostDeliveries(stream, command.getCountLostDeliveries());
+        yield CommandResult.APPLIED;
+      }
       case COMMIT -> CheckpointApplier.applyCommit(stream, command.getCommit());
       case RECORD_FAILURE -> FailureApplier.applyFailure(stream, command.getRecordFailure());
       case RESET_STATE -> ResetApplier.applyReset(stream, command.getResetState());

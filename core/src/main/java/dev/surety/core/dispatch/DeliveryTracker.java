@@ -5,6 +5,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.surety.core.dispatch.Host.State;
 import dev.surety.core.leader.LeaderContext;
 import dev.surety.core.port.WorkerLink;
+import dev.surety.protocol.Command;
+import dev.surety.protocol.CountLostDeliveries;
 import dev.surety.protocol.DeliveryResult;
 import dev.surety.protocol.DeliveryStarted;
 import java.util.Collection;
@@ -112,6 +114,7 @@ final class DeliveryTracker {
     List<PendingDelivery> lost = deliveries.values().stream().filter(isLost).toList();
     long suspectCount = lost.stream().filter(each -> each.level != SuspectRange.Level.NONE).count();
     deliveries.values().removeIf(isLost);
+    countRolloutLosses(lost);
     // Each goes to the front of its queue, so the oldest has to be the last.
     for (PendingDelivery delivery : lost.reversed()) {
       delivery.returnCredit();
@@ -129,6 +132,26 @@ final class DeliveryTracker {
       } else {
         hosts.restoreHostAfter(host, delayMs);
       }
+    }
+  }
+
+  /**
+   * The registered version takes over from a canary that crashes, so no failure would show that.
+   */
+  private void countRolloutLosses(List<PendingDelivery> lost) {
+    Map<WorkerSlot, CountLostDeliveries.Builder> commands = new LinkedHashMap<>();
+    for (PendingDelivery delivery : lost) {
+      if (delivery.host.queue.workers.hasRollout() && !delivery.slot.draining) {
+        var command =
+            commands.computeIfAbsent(delivery.slot, slot -> CountLostDeliveries.newBuilder());
+        command
+            .setProcessorId(delivery.host.id.processorId())
+            .setProcessorVersion(delivery.slot.build.getVersion())
+            .setCount(command.getCount() + 1);
+      }
+    }
+    for (CountLostDeliveries.Builder command : commands.values()) {
+      context.batcher().submit(Command.newBuilder().setCountLostDeliveries(command), result -> {});
     }
   }
 

@@ -6,6 +6,7 @@ import dev.surety.protocol.ProcessorDefinition;
 import dev.surety.protocol.Rollout;
 import dev.surety.protocol.Rollouts;
 import dev.surety.protocol.Rule;
+import org.jspecify.annotations.Nullable;
 
 /** Starts, changes and ends the rollout of one version to a share of a processor's streams. */
 final class RolloutRules {
@@ -50,32 +51,55 @@ final class RolloutRules {
 
   /** The ordinary rules then register the highest version that has a worker. */
   static void promoteRollout(ClusterConfiguration.Builder configuration, String id) {
-    requireRollout(configuration, id);
-    removeRollout(configuration, id);
-  }
-
-  static void abortRollout(ClusterConfiguration.Builder configuration, String id) {
-    configuration.addAbortedRollouts(requireRollout(configuration, id));
-    removeRollout(configuration, id);
-    if (configuration.getAbortedRolloutsCount() > MAX_ABORTED_COUNT) {
-      configuration.removeAbortedRollouts(0);
+    requireProcessor(configuration, id);
+    Rollout rollout = Rollouts.findRollout(configuration, id);
+    if (rollout != null) {
+      removeRollout(configuration, id);
+      configuration.addPromotedRollouts(rollout);
+    } else if (findPromoted(configuration, id) == null) {
+      throw MetadataRules.createConflict("Processor '" + id + "' has no rollout");
     }
   }
 
+  /** A repeat succeeds, because only a reply says that every partition has barred the version. */
+  static void abortRollout(ClusterConfiguration.Builder configuration, String id) {
+    requireProcessor(configuration, id);
+    Rollout rollout = Rollouts.findRollout(configuration, id);
+    Rollout promoted = findPromoted(configuration, id);
+    if (rollout != null) {
+      removeRollout(configuration, id);
+      configuration.addAbortedRollouts(rollout);
+      if (configuration.getAbortedRolloutsCount() > MAX_ABORTED_COUNT) {
+        configuration.removeAbortedRollouts(0);
+      }
+    } else if (promoted != null) {
+      throw MetadataRules.createConflict(
+          "Version %d of processor '%s' is already promoted. To roll it back, stop its workers"
+              .formatted(promoted.getVersion(), id));
+    } else if (Rollouts.listBarredVersions(configuration, id).isEmpty()) {
+      throw MetadataRules.createConflict("Processor '" + id + "' has no rollout");
+    }
+  }
+
+  /** Also forgets an earlier promotion. */
   static void removeRollout(ClusterConfiguration.Builder configuration, String id) {
     Rollout rollout = Rollouts.findRollout(configuration, id);
     if (rollout != null) {
       configuration.removeRollouts(configuration.getRolloutsList().indexOf(rollout));
     }
+    Rollout promoted = findPromoted(configuration, id);
+    if (promoted != null) {
+      configuration.removePromotedRollouts(
+          configuration.getPromotedRolloutsList().indexOf(promoted));
+    }
   }
 
-  private static Rollout requireRollout(ClusterConfiguration.Builder configuration, String id) {
-    requireProcessor(configuration, id);
-    Rollout rollout = Rollouts.findRollout(configuration, id);
-    if (rollout == null) {
-      throw MetadataRules.createConflict("Processor '" + id + "' has no rollout");
-    }
-    return rollout;
+  private static @Nullable Rollout findPromoted(
+      ClusterConfiguration.Builder configuration, String id) {
+    return configuration.getPromotedRolloutsList().stream()
+        .filter(each -> each.getProcessorId().equals(id))
+        .findFirst()
+        .orElse(null);
   }
 
   private static ProcessorDefinition requireProcessor(

@@ -2,6 +2,7 @@ package dev.surety.core.state;
 
 import dev.surety.core.store.Key;
 import dev.surety.protocol.Cause;
+import dev.surety.protocol.CountLostDeliveries;
 import dev.surety.protocol.ObligationRecorded;
 import dev.surety.protocol.Outcome;
 import dev.surety.protocol.OutcomeKind;
@@ -47,6 +48,14 @@ public final class RolloutCounters {
             counts
                 .setFailureCount(counts.getFailureCount() + 1)
                 .setParkCount(counts.getParkCount() + (parks ? 1 : 0)));
+  }
+
+  public static void countLostDeliveries(StreamWriter stream, CountLostDeliveries command) {
+    changeCounts(
+        stream,
+        command.getProcessorId(),
+        command.getProcessorVersion(),
+        counts -> counts.setLostDeliveryCount(counts.getLostDeliveryCount() + command.getCount()));
   }
 
   /** Omits an obligation from before the rollout, which only the registered version can have. */

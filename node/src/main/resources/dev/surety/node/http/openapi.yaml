@@ -575,6 +575,7 @@ components:
                         event_count: {type: [integer, "null"]}
                         failure_count: {type: [integer, "null"]}
                         park_count: {type: [integer, "null"]}
+                        lost_delivery_count: {type: [integer, "null"], description: Their worker exited or stopped responding}
                         fulfilled_count: {type: [integer, "null"]}
                         expired_count: {type: [integer, "null"]}
                         failed_count: {type: [integer, "null"]}
@@ -804,14 +805,14 @@ paths:
     parameters: [{$ref: "#/components/parameters/processor"}]
     post:
       operationId: promoteRollout
-      summary: End the rollout, so that its version takes every stream
+      summary: End the rollout, so that its version takes every stream. A repeat succeeds
       x-scope: admin
       responses: {"200": {$ref: "#/components/responses/Processor"}, default: *problem}
   /v1/processors/{processor}/abort:
     parameters: [{$ref: "#/components/parameters/processor"}]
     post:
       operationId: abortRollout
-      summary: End the rollout, and bar its version
+      summary: End the rollout, and bar its version. A repeat succeeds
       x-scope: admin
       responses: {"200": {$ref: "#/components/responses/Processor"}, default: *problem}
   /v1/processors/{processor}/cancel:

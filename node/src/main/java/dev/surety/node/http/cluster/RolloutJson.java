@@ -77,6 +77,7 @@ record RolloutJson(
     writeSum(json, "event_count", counts, VersionCounts::getEventCount);
     writeSum(json, "failure_count", counts, VersionCounts::getFailureCount);
     writeSum(json, "park_count", counts, VersionCounts::getParkCount);
+    writeSum(json, "lost_delivery_count", counts, VersionCounts::getLostDeliveryCount);
     writeSum(json, "fulfilled_count", counts, VersionCounts::getFulfilledCount);
     writeSum(json, "expired_count", counts, VersionCounts::getExpiredCount);
     writeSum(json, "failed_count", counts, VersionCounts::getFailedCount);
