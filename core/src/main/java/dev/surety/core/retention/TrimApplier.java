@@ -57,10 +57,12 @@ public final class TrimApplier {
     for (int index = 0; index < command.getStreamsCount() && !budget.isExhausted(); index++) {
       trimStream(command.getStreams(index), budget);
     }
-    if (trimmedRecordCount > 0) {
+    if (budget.getByteCount() > 0) {
       TrimSchedule.changeState(
           state,
-          next -> next.setTrimmedRecordCount(next.getTrimmedRecordCount() + trimmedRecordCount));
+          next ->
+              next.setTrimmedRecordCount(next.getTrimmedRecordCount() + trimmedRecordCount)
+                  .setTrimmedBytes(next.getTrimmedBytes() + budget.getByteCount()));
     }
     return CommandResult.APPLIED;
   }
@@ -89,10 +91,10 @@ public final class TrimApplier {
   private void trimStream(String name, TrimBudget budget) {
     var stream = new StreamWriter(state, name, StateObserver.NONE, now);
     RetentionRule rule = RetentionPolicy.selectRule(state.getConfiguration(), name);
-    var ids = new TrimmedIds(stream, rule.getDeduplicationMs());
+    var ids = new TrimmedIds(stream, rule.getDeduplicationMs(), budget);
     TrimRules.Hold hold = trimRecords(stream, rule.getRetentionMs(), ids, budget);
     ids.storeChunk();
-    long dueAtMs = Math.min(hold.dueAtMs(), ids.deleteExpiredIds(budget));
+    long dueAtMs = Math.min(hold.dueAtMs(), ids.deleteExpiredIds());
     TrimSchedule.scheduleStream(stream, dueAtMs, hold.blocker());
     stream.finish();
   }
@@ -119,8 +121,7 @@ public final class TrimApplier {
       }
       marks.deleteMarks(offset, record);
       new EmitChains(stream).deleteCount(offset, record);
-      stream.deleteFirstRecord(record);
-      budget.addCost(1, record.getSerializedSize() + stream.keys.getStream().length());
+      budget.addCost(1, stream.deleteFirstRecord(record));
       trimmedRecordCount++;
       maxTimeMs = Math.max(maxTimeMs, record.getTimeMs());
       last = record;

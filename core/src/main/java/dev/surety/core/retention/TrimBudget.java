@@ -19,6 +19,10 @@ final class TrimBudget {
     byteCount += addedBytes;
   }
 
+  long getByteCount() {
+    return byteCount;
+  }
+
   boolean isExhausted() {
     return itemCount >= MAX_ITEM_COUNT || byteCount >= MAX_BYTES;
   }

@@ -18,12 +18,14 @@ import java.util.Objects;
 final class TrimmedIds {
   private final StreamWriter stream;
   private final long periodMs;
+  private final TrimBudget budget;
   private final TrimmedIdChunk.Builder newChunk = TrimmedIdChunk.newBuilder();
 
   /**
    * @param periodMs 0 has no end
    */
-  TrimmedIds(StreamWriter stream, long periodMs) {
+  TrimmedIds(StreamWriter stream, long periodMs, TrimBudget budget) {
+    this.budget = budget;
     this.stream = stream;
     this.periodMs = periodMs;
   }
@@ -32,7 +34,7 @@ final class TrimmedIds {
   void addEvent(long offset, long timeMs, Event event) {
     Key key = createIdKey(event.getSource(), event.getId());
     if (isExpired(timeMs)) {
-      stream.store.delete(key);
+      deleteId(key, 0);
       return;
     }
     stream.store.put(
@@ -61,7 +63,7 @@ final class TrimmedIds {
   }
 
   /** Deletes expired chunks with their ids, and returns when the next chunk is due. */
-  long deleteExpiredIds(TrimBudget budget) {
+  long deleteExpiredIds() {
     while (periodMs > 0 && stream.getTrimState().getIdCount() > 0) {
       TrimState trim = stream.getTrimState();
       Key key = createChunkKey(trim.getFirstChunkNumber());
@@ -73,16 +75,21 @@ final class TrimmedIds {
         return stream.now.earliestMs();
       }
       for (int index = 0; index < chunk.getIdsCount(); index++) {
-        stream.store.delete(createIdKey(chunk.getSources(index), chunk.getIds(index)));
+        deleteId(createIdKey(chunk.getSources(index), chunk.getIds(index)), 1);
       }
       stream.store.delete(key);
-      budget.addCost(chunk.getIdsCount(), chunk.getSerializedSize());
+      budget.addCost(0, key.getBytes().length + chunk.getSerializedSize());
       stream.setTrimState(
           trim.toBuilder()
               .setFirstChunkNumber(trim.getFirstChunkNumber() + 1)
               .setIdCount(trim.getIdCount() - chunk.getIdsCount()));
     }
     return RetentionPolicy.NEVER;
+  }
+
+  private void deleteId(Key key, int itemCount) {
+    stream.store.delete(key);
+    budget.addCost(itemCount, key.getBytes().length);
   }
 
   private boolean isExpired(long timeMs) {

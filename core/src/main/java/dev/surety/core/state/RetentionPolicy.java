@@ -26,6 +26,16 @@ public final class RetentionPolicy {
     return RetentionRule.getDefaultInstance();
   }
 
+  /** Returns the shortest retention of any rule, or {@link #NEVER}. */
+  public static long getMinRetentionMs(ClusterConfigurationOrBuilder configuration) {
+    long minMs = NEVER;
+    for (int index = 0; index < configuration.getRetentionRulesCount(); index++) {
+      minMs =
+          Math.min(minMs, getExpiryMs(0, configuration.getRetentionRules(index).getRetentionMs()));
+    }
+    return minMs;
+  }
+
   /** Returns the time from which something dated {@code timeMs} may be deleted. 0 has no end. */
   public static long getExpiryMs(long timeMs, long periodMs) {
     return periodMs == 0 ? NEVER : timeMs + periodMs;

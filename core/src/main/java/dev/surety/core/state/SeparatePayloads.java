@@ -35,11 +35,14 @@ final class SeparatePayloads {
     return payload == null ? stored : replacePayload(stored, payload.getValue());
   }
 
-  static void deletePayload(
-      BufferedStore store, StreamKeys keys, long offset, StreamRecord stored) {
-    if (stored.hasObligationRecorded() && getPayload(stored).isEmpty()) {
+  /** Returns the size of the payload that {@code stored} omits, or 0. */
+  static int deletePayload(BufferedStore store, StreamKeys keys, long offset, StreamRecord stored) {
+    int byteCount =
+        getPayload(loadPayload(store, keys, offset, stored)).size() - getPayload(stored).size();
+    if (byteCount > 0) {
       store.delete(keys.createKey(Table.PAYLOADS, offset));
     }
+    return byteCount;
   }
 
   private static ByteString getPayload(StreamRecord record) {

@@ -3,6 +3,7 @@ package dev.surety.core.state;
 import dev.surety.core.port.TimeRange;
 import dev.surety.core.record.EventFilter;
 import dev.surety.core.store.BufferedStore;
+import dev.surety.core.store.Key;
 import dev.surety.protocol.Checkpoint;
 import dev.surety.protocol.CheckpointCondition;
 import dev.surety.protocol.OffsetValue;
@@ -74,14 +75,16 @@ public final class StreamWriter {
     changed = true;
   }
 
-  /** Deletes {@code stored}, the record at the first offset. */
-  public void deleteFirstRecord(StreamRecord stored) {
+  /** Deletes {@code stored}, the record at the first offset, and returns the bytes that it had. */
+  public int deleteFirstRecord(StreamRecord stored) {
     long offset = getFirstOffset();
-    SeparatePayloads.deletePayload(store, keys, offset, stored);
-    store.delete(keys.createKey(Table.RECORDS, offset));
+    int payloadBytes = SeparatePayloads.deletePayload(store, keys, offset, stored);
+    Key key = keys.createKey(Table.RECORDS, offset);
+    store.delete(key);
     state.evictRecord(keys);
     getHead().setFirstOffset(offset + 1);
     changed = true;
+    return key.getBytes().length + stored.getSerializedSize() + payloadBytes;
   }
 
   /** Returns the greatest event id, or an empty string if it is unknown. */

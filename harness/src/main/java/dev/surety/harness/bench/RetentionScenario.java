@@ -28,7 +28,7 @@ final class RetentionScenario {
   private static final int PERIOD_COUNT = 5;
   private static final int SAMPLES_PER_PERIOD = 60;
   private static final int COPIES_PER_PERIOD = 3;
-  private static final int COPY_CONCURRENCY = 2;
+  private static final int COPY_CONCURRENCY = 16;
   private static final double EVENTS_PER_SECOND = 2_000;
   private static final int STREAM_COUNT = 10_000;
 

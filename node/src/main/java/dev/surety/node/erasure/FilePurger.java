@@ -84,6 +84,7 @@ public final class FilePurger implements AutoCloseable {
 
   private final Dependencies node;
   private final LogPurger log;
+  private final SpaceReclaimer reclaimer;
   private final CountDownLatch closed = new CountDownLatch(1);
 
   // These belong to the purge thread.
@@ -99,6 +100,7 @@ public final class FilePurger implements AutoCloseable {
   public FilePurger(Dependencies node) throws IOException {
     this.node = node;
     log = node.raft().createPurger();
+    reclaimer = new SpaceReclaimer(node, log);
     try {
       logGenerations =
           StorageFiles.readMessage(node.directory().getPurgeFile(), PurgedGenerations.parser());
@@ -128,7 +130,9 @@ public final class FilePurger implements AutoCloseable {
           runPass();
         } catch (IOException | ExecutionException | TimeoutException | RuntimeException e) {
           if (pauseFor(RETRY_DELAY)) {
-            LOG.atWarn().addKeyValue("cause", e.toString()).log("Cannot purge erased data yet");
+            LOG.atWarn()
+                .addKeyValue("cause", e.toString())
+                .log("Cannot purge erased or trimmed data yet");
           }
         }
       }
@@ -155,6 +159,7 @@ public final class FilePurger implements AutoCloseable {
       publishGenerations();
     }
     rewriteDatabases();
+    reclaimer.runPass();
   }
 
   /** Small databases share a pass, and so one purge of the log. The partitions take turns. */
@@ -183,7 +188,11 @@ public final class FilePurger implements AutoCloseable {
   private boolean isRewriteDue(ReplicaStatus status) {
     return !rewrites.containsKey(status.getPartition())
         && status.getPurgeGeneration() > getPurgedGeneration(status.getPartition())
-        && status.getQuarantineReason().isEmpty()
+        && canRewrite(node, status);
+  }
+
+  static boolean canRewrite(Dependencies node, ReplicaStatus status) {
+    return status.getQuarantineReason().isEmpty()
         && node.disk().getFreeBytes()
             >= status.getStoredBytes() + node.disk().getLimits().getMinFreeBytes() / 2;
   }
@@ -315,7 +324,7 @@ public final class FilePurger implements AutoCloseable {
     return !closed.await(delay.toNanos(), TimeUnit.NANOSECONDS);
   }
 
-  private static <T> T awaitResult(CompletableFuture<T> result)
+  static <T> T awaitResult(CompletableFuture<T> result)
       throws InterruptedException, ExecutionException, TimeoutException {
     return result.get(CALL_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
   }

@@ -11,7 +11,15 @@ public interface PurgedReplica {
   /** A database that has been handed every deletion up to {@code generation}. */
   record FlushedStore(StoreRewriter rewriter, long generation) {}
 
+  /**
+   * @param minRetentionMs the shortest retention, or the maximum without one
+   */
+  record TrimProgress(long trimmedBytes, long minRetentionMs) {}
+
   CompletableFuture<FlushedStore> flushStore();
+
+  /** Returns what the replica has applied. */
+  TrimProgress getTrimProgress();
 
   /** Returns null while no database is open. An installed snapshot has another rewriter. */
   @Nullable StoreRewriter findRewriter();

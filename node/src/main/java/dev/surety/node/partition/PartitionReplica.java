@@ -7,6 +7,7 @@ import dev.surety.core.partition.Partition;
 import dev.surety.core.port.ArchivedLog;
 import dev.surety.core.port.LanePriority;
 import dev.surety.core.port.LeaderLog;
+import dev.surety.core.state.RetentionPolicy;
 import dev.surety.node.ScrubbedReplica;
 import dev.surety.node.erasure.PurgedReplica;
 import dev.surety.node.storage.CorruptStateException;
@@ -15,6 +16,7 @@ import dev.surety.node.storage.RocksStore;
 import dev.surety.node.storage.SnapshotFiles;
 import dev.surety.node.storage.StorageFiles;
 import dev.surety.node.storage.StoreRewriter;
+import dev.surety.protocol.ClusterConfiguration;
 import dev.surety.protocol.CommandBatch;
 import dev.surety.protocol.Erasure;
 import dev.surety.protocol.ErasureProgress;
@@ -70,6 +72,9 @@ final class PartitionReplica implements ScrubbedReplica, PurgedReplica {
   private volatile long replayBytes;
   private volatile long configurationVersion;
   private volatile ErasureProgress erasures = ErasureProgress.getDefaultInstance();
+  private volatile long trimmedBytes;
+  private volatile ClusterConfiguration appliedConfiguration =
+      ClusterConfiguration.getDefaultInstance();
   private volatile long leadingTerm;
 
   // These belong to the partition's thread. A replica may be elected before it has its log.
@@ -137,6 +142,11 @@ final class PartitionReplica implements ScrubbedReplica, PurgedReplica {
           return new FlushedStore(
               rewriter, partition.getState().getErasures().getProgress().getGeneration());
         });
+  }
+
+  @Override
+  public TrimProgress getTrimProgress() {
+    return new TrimProgress(trimmedBytes, RetentionPolicy.getMinRetentionMs(appliedConfiguration));
   }
 
   @Override
@@ -354,6 +364,8 @@ final class PartitionReplica implements ScrubbedReplica, PurgedReplica {
     replayBytes = partition.getReplayBytes();
     receivedIndex = partition.getReceivedIndex();
     erasures = partition.getState().getErasures().getProgress();
+    trimmedBytes = partition.getState().getRetention().getTrimmedBytes();
+    appliedConfiguration = partition.getState().getConfiguration();
     long version = partition.getConfiguration().getVersion();
     if (version != configurationVersion) {
       configurationVersion = version;

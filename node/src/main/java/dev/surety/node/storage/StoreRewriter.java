@@ -16,6 +16,7 @@ import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.TableProperties;
 import org.rocksdb.WriteOptions;
 
 /** Rewrites all files of one database, so that none has a byte of a deleted key or value. */
@@ -25,6 +26,8 @@ public final class StoreRewriter implements AutoCloseable {
 
   /** A snapshot lacks this file, so a database that is installed from one is rewritten again. */
   private static final String GENERATION_FILE = "purged-generation";
+
+  private static final String RECLAIMED_FILE = "reclaimed-bytes";
 
   private final Path directory;
   private final RocksDB database;
@@ -38,6 +41,7 @@ public final class StoreRewriter implements AutoCloseable {
               CompactRangeOptions.BottommostLevelCompaction.kForceOptimized);
   private volatile long purgedGeneration;
   private volatile long rewrittenGeneration;
+  private volatile long reclaimedBytes;
   private boolean closed;
 
   /**
@@ -54,11 +58,8 @@ public final class StoreRewriter implements AutoCloseable {
     this.database = database;
     this.families = families;
     this.writeOptions = writeOptions;
-    try {
-      purgedGeneration = Long.parseLong(Files.readString(directory.resolve(GENERATION_FILE)));
-    } catch (IOException | NumberFormatException e) {
-      purgedGeneration = 0; // Costs at most one more rewrite.
-    }
+    purgedGeneration = readNumber(directory.resolve(GENERATION_FILE));
+    reclaimedBytes = readNumber(directory.resolve(RECLAIMED_FILE));
     rewrittenGeneration = purgedGeneration;
   }
 
@@ -80,15 +81,48 @@ public final class StoreRewriter implements AutoCloseable {
   public synchronized void rewriteFiles(long generation) throws IOException {
     requireOpen();
     try {
-      flushMemtables();
-      for (ColumnFamilyHandle family : families) {
-        database.compactRange(family, null, null, compaction);
-      }
+      compactFamilies();
       replaceManifest();
       rewrittenGeneration = generation;
     } catch (RocksDBException e) {
       throw RocksErrors.translateError(directory, e);
     }
+  }
+
+  /** Returns the argument of the last {@link #reclaimSpace}, also of an earlier process. */
+  public long getReclaimedBytes() {
+    return reclaimedBytes;
+  }
+
+  /** Returns the size of the keys and values in all files, deleted or not, before compression. */
+  public synchronized long measureRawBytes() throws IOException {
+    requireOpen();
+    long byteCount = 0;
+    try {
+      for (ColumnFamilyHandle family : families) {
+        for (TableProperties table : database.getPropertiesOfAllTables(family).values()) {
+          byteCount += table.getRawKeySize() + table.getRawValueSize();
+        }
+      }
+    } catch (RocksDBException e) {
+      throw RocksErrors.translateError(directory, e);
+    }
+    return byteCount;
+  }
+
+  /**
+   * Blocks for a compaction of the whole database.
+   *
+   * @param trimmedBytes in all trims that were handed to the store before this call
+   */
+  public synchronized void reclaimSpace(long trimmedBytes) throws IOException {
+    try {
+      compactFamilies();
+    } catch (RocksDBException e) {
+      throw RocksErrors.translateError(directory, e);
+    }
+    reclaimedBytes = trimmedBytes;
+    Files.writeString(directory.resolve(RECLAIMED_FILE), Long.toString(trimmedBytes));
   }
 
   public synchronized void recordPurge(long generation) throws IOException {
@@ -123,6 +157,21 @@ public final class StoreRewriter implements AutoCloseable {
     while (Files.readString(pointer).equals(oldName)) {
       database.delete(families.getLast(), writeOptions, padding);
       flushMemtables();
+    }
+  }
+
+  private void compactFamilies() throws IOException, RocksDBException {
+    flushMemtables();
+    for (ColumnFamilyHandle family : families) {
+      database.compactRange(family, null, null, compaction);
+    }
+  }
+
+  private static long readNumber(Path file) {
+    try {
+      return Long.parseLong(Files.readString(file));
+    } catch (IOException | NumberFormatException e) {
+      return 0; // Costs at most one more rewrite.
     }
   }
 

@@ -72,9 +72,9 @@ public final class LogCompactor {
     getRetainedIndex = function;
   }
 
-  /** Expires the segments up to {@code sequence}, however small the log is. Thread-safe. */
+  /** Expires the segments up to {@code sequence}, however small the log is. For one thread. */
   void purgeSegments(long sequence) {
-    purgedSequence = sequence;
+    purgedSequence = Math.max(purgedSequence, sequence);
   }
 
   /** Returns the last index that neither the owner nor a follower needs. Never during a pass. */

@@ -43,14 +43,10 @@ public final class LogPurger {
    */
   public boolean tryReleaseGroup(String groupId, long index) {
     Replica replica = replicas.get(groupId);
-    if (replica == null || !replica.isRunning()) {
+    if (replica == null || !tryReplaceSnapshot(groupId, index)) {
       return false;
     }
     SnapshotStore snapshots = replica.getStorage().snapshots();
-    if (snapshots.getNewestPosition().getIndex() <= index) {
-      replica.requestSnapshot();
-      return false;
-    }
     if (store.getGroup(groupId).getFirstIndex() <= index) {
       if (findReleasableIndex(groupId) >= index) {
         replica.releaseEntries(index);
@@ -62,6 +58,25 @@ public final class LogPurger {
       return false;
     }
     return snapshots.getOldestIndex() > index;
+  }
+
+  /**
+   * Starts a snapshot after {@code index}, which needs a later entry. Returns whether there is one.
+   */
+  public boolean tryReplaceSnapshot(String groupId, long index) {
+    Replica replica = replicas.get(groupId);
+    if (replica == null || !replica.isRunning()) {
+      return false;
+    }
+    if (replica.getStorage().snapshots().getNewestPosition().getIndex() <= index) {
+      replica.requestSnapshot();
+      return false;
+    }
+    return true;
+  }
+
+  public long getLastSequence() {
+    return store.getLastSequence();
   }
 
   /** Ends the log's newest segment, and returns its sequence for {@link #tryPurgeSegments}. */
