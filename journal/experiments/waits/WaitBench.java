@@ -37,8 +37,8 @@ public class WaitBench {
       }
       case "large" -> measureLargeInputs();
       case "load" -> {
-        runLoad("warm-up", 1500, "");
-        runLoad("load", 1500, "");
+        runLoad("warm-up", 500, "");
+        runLoad("load", 500, "");
         probe("latency");
       }
     }

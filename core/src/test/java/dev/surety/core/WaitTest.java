@@ -281,7 +281,7 @@ class WaitTest extends OperatorTestBase {
     }
     fixture.runUntilIdle();
     assertThat(fixture.partition.getState().getBaseReadCount() - firstReadCount)
-        .isLessThan(3 * 2 * count);
+        .isLessThan(3L * 2 * count);
     assertThat(responses).isEmpty();
 
     fixture.grantPermits();

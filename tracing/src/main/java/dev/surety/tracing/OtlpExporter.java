@@ -46,20 +46,19 @@ public final class OtlpExporter implements SpanSink, AutoCloseable {
 
   /** Surety derives the ids, because other nodes name them as parents. */
   private static final class GivenIds implements IdGenerator {
-    final ThreadLocal<Traceparent> context = new ThreadLocal<>();
+    static final ThreadLocal<Traceparent> CONTEXT = new ThreadLocal<>();
 
     @Override
     public String generateSpanId() {
-      return SpanId.fromLong(context.get().spanId());
+      return SpanId.fromLong(CONTEXT.get().spanId());
     }
 
     @Override
     public String generateTraceId() {
-      return context.get().traceId();
+      return CONTEXT.get().traceId();
     }
   }
 
-  private final GivenIds ids = new GivenIds();
   private final OpenTelemetrySdk sdk;
   private final Tracer tracer;
   private final double sampleRatio;
@@ -107,7 +106,8 @@ public final class OtlpExporter implements SpanSink, AutoCloseable {
                         .put("service.instance.id", instanceId)
                         .build()
                         .merge(resource))
-            .addTracerProviderCustomizer((provider, properties) -> provider.setIdGenerator(ids))
+            .addTracerProviderCustomizer(
+                (provider, properties) -> provider.setIdGenerator(new GivenIds()))
             .build()
             .getOpenTelemetrySdk();
     tracer = sdk.getTracer("dev.surety");
@@ -131,7 +131,7 @@ public final class OtlpExporter implements SpanSink, AutoCloseable {
                 builder.setAttribute(name, value.toString());
               }
             });
-    ids.context.set(span.context());
+    GivenIds.CONTEXT.set(span.context());
     var started = builder.startSpan();
     if (!span.error().isEmpty()) {
       started.setStatus(

@@ -107,7 +107,8 @@ final class WorkerPool {
     }
     boolean supportedRerun = supportsRerun;
     Set<Build> previousBuilds = getActiveBuilds();
-    boolean isChanged = !registered.equals(lastRegistered) || !Objects.equals(nextRollout, rollout);
+    boolean isChanged =
+        !Objects.equals(registered, lastRegistered) || !Objects.equals(nextRollout, rollout);
     supportsRerun = compatible.stream().anyMatch(slot -> slot.supportsRerun);
     mainGroup =
         SlotGroup.of(

@@ -61,7 +61,7 @@ public final class EmitChains {
             rootOffset < 0
                 ? "descendants of one sent event in this stream"
                 : "emitted descendants of the event at offset " + rootOffset;
-        return ("emitted events: the limit is %d for the %s. If this is no loop, retry the event, which restarts the count")
+        return "emitted events: the limit is %d for the %s. If this is no loop, retry the event, which restarts the count"
             .formatted(MAX_EVENT_COUNT, descendants);
       }
     }

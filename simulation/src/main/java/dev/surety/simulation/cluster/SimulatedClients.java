@@ -22,6 +22,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -80,7 +81,7 @@ final class SimulatedClients {
       return;
     }
     AppendRequest append = timeline.drawItem(List.copyOf(streamsByAppend.keySet()));
-    String stream = streamsByAppend.get(append);
+    String stream = Objects.requireNonNull(streamsByAppend.get(append));
     if (isStored(stream, append) && unacknowledged.add(append)) {
       sendUntilAcknowledged(stream, append);
     }

@@ -166,8 +166,8 @@ public final class AppendParser {
 
   /** Drops a malformed trace context, which would become a header of a provider's request. */
   private static void removeInvalidTrace(Event.Builder event) {
-    String traceparent = event.getAttributesOrDefault(Traceparent.NAME, null);
-    String tracestate = event.getAttributesOrDefault(Traceparent.STATE_NAME, null);
+    String traceparent = event.getAttributesMap().get(Traceparent.NAME);
+    String tracestate = event.getAttributesMap().get(Traceparent.STATE_NAME);
     if (traceparent != null && !Traceparent.isValid(traceparent)) {
       event.removeAttributes(Traceparent.NAME).removeAttributes(Traceparent.STATE_NAME);
     } else if (tracestate != null && !EventAttributes.isTracestate(tracestate)) {
