@@ -70,3 +70,7 @@ The copy was fulfilled 80 ms before the denial of the first was committed. That 
 | **Refuse it while the rerun's work is known to be fulfilled, or is new work without a proof of absence** | The seed passes with the checker unchanged. An open copy counts, because its effect precedes its outcome |
 
 A resubmitted obligation needed no such rule: it requires no denial, and accepts none once its absence is known.
+
+## An unknown outcome for a retried copy
+Seed 951000002 at `ea18c5e1e` reported an `unjustified outcome`. A resubmitted copy at a provider without keys was accepted on its second attempt and then declined, and ended as `outcome_unknown`.
+That is [the known price](explored-leader-rules.md) of a rule which prevents a false `declined`, and the manual states it. The checker did not know the rule. It now accepts `outcome_unknown` if all five hold: no keys, a copy, a second attempt, an acceptance, and a lookup that reported a decline.

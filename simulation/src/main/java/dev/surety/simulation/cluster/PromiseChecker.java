@@ -572,6 +572,14 @@ final class PromiseChecker {
             && tracked.recorded.getKeyReuseCount() > 0
             && tracked.hasDeclinedLookup
             && !tracked.isKnownJob;
+    // Without keys, the decline of a retried copy can be that of an earlier attempt.
+    if (!contract.hasKeyRetentionMs()
+        && tracked.recorded.getKeyReuseCount() > 0
+        && tracked.hasDeclinedLookup
+        && tracked.isKnownJob
+        && settled.getHistory().getAttemptCount() > 1) {
+      return false;
+    }
     return (contract.hasKeyRetentionMs() && !hasAmbiguousDecline)
         || (contract.getRepeatable() && !tracked.rejected)
         || contract.getAbort()
