@@ -303,10 +303,12 @@ public final class Archive implements AutoCloseable {
         _ -> {
           History plan = histories.planRestore(newest, until);
           RestoreReader reader = openReader(plan);
-          new BaseSnapshots(context)
-              .verifyBases(plan.getGroupsList().stream().map(reader::getBase).toList());
           listRuns(readHistory(plan.getParentNumber()));
-          return logReader.readPlan(plan, reader);
+          return context.runBeside(
+              () ->
+                  new BaseSnapshots(context)
+                      .verifyBases(plan.getGroupsList().stream().map(reader::getBase).toList()),
+              () -> logReader.readPlan(plan, reader));
         });
   }
 

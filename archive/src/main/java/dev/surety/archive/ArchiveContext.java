@@ -25,6 +25,14 @@ record ArchiveContext(
     R apply(T input) throws IOException;
   }
 
+  interface IoAction {
+    void runAction() throws IOException;
+  }
+
+  interface IoSupplier<T> {
+    T getResult() throws IOException;
+  }
+
   @Nullable ArchiveObject findObject(String key) throws IOException {
     byte[] bytes = store.getObject(key);
     return bytes == null ? null : ObjectFormat.decodeObject(key, bytes);
@@ -74,6 +82,18 @@ record ArchiveContext(
               return key;
             })
         .size();
+  }
+
+  /** Returns the result of {@code supplier} once both have ended, unless one of them fails. */
+  <T> T runBeside(IoAction action, IoSupplier<T> supplier) throws IOException {
+    List<T> results = new ArrayList<>();
+    mapConcurrently(
+        List.<IoAction>of(action, () -> results.add(supplier.getResult())),
+        step -> {
+          step.runAction();
+          return step;
+        });
+    return results.getFirst();
   }
 
   /** Returns the results in the order of {@code inputs}. */

@@ -143,11 +143,22 @@ record BaseSnapshots(ArchiveContext context) {
     return content;
   }
 
-  /** Writes and syncs the files of {@code base}, replacing those of an earlier attempt. */
-  void downloadBase(Base base, Path directory) throws IOException {
-    Files.createDirectories(directory);
+  /** Writes and syncs the files of each base, replacing those of an earlier attempt. */
+  void downloadBases(Map<Path, Base> basesByDirectory) throws IOException {
     List<Path> files = new ArrayList<>();
     List<FileChunk> chunks = new ArrayList<>();
+    for (Map.Entry<Path, Base> entry : basesByDirectory.entrySet()) {
+      createFiles(entry.getValue(), entry.getKey(), files, chunks);
+    }
+    context.mapConcurrently(chunks, this::downloadChunk);
+    context.mapConcurrently(files, BaseSnapshots::syncPath);
+    context.mapConcurrently(basesByDirectory.keySet(), BaseSnapshots::syncPath);
+  }
+
+  /** Creates the empty files of {@code base}, and adds them and their chunks to the lists. */
+  private static void createFiles(
+      Base base, Path directory, List<Path> files, List<FileChunk> chunks) throws IOException {
+    Files.createDirectories(directory);
     for (BaseFile baseFile : base.getFilesList()) {
       String name = baseFile.getName();
       if (name.matches("\\.{0,2}|(?s).*[/\\x00].*")) {
@@ -163,9 +174,6 @@ record BaseSnapshots(ArchiveContext context) {
         offset += chunk.getSize();
       }
     }
-    context.mapConcurrently(chunks, this::downloadChunk);
-    context.mapConcurrently(files, BaseSnapshots::syncPath);
-    syncPath(directory);
   }
 
   private FileChunk downloadChunk(FileChunk target) throws IOException {

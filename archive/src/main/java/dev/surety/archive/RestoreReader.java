@@ -125,7 +125,14 @@ public final class RestoreReader {
 
   /** Writes the files of {@link #getBase} into {@code directory}, checked and synced. */
   public void downloadBase(int group, Path directory) throws IOException {
-    new BaseSnapshots(context).downloadBase(getBase(group), directory);
+    downloadBases(Map.of(group, directory));
+  }
+
+  /** The same for several groups, whose requests overlap. */
+  public void downloadBases(Map<Integer, Path> directoriesByGroup) throws IOException {
+    Map<Path, Base> bases = new TreeMap<>();
+    directoriesByGroup.forEach((group, directory) -> bases.put(directory, getBase(group)));
+    new BaseSnapshots(context).downloadBases(bases);
   }
 
   /**

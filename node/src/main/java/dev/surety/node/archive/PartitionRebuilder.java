@@ -23,6 +23,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
+import java.util.stream.Collectors;
 
 /** Applies archived entries to their partitions' bases, with a thread for each partition. */
 final class PartitionRebuilder {
@@ -56,10 +57,12 @@ final class PartitionRebuilder {
       throws IOException, InterruptedException, ExecutionException {
     Map<Integer, PartitionCopy> copies = new TreeMap<>();
     try {
+      reader.downloadBases(
+          partitions.stream().collect(Collectors.toMap(group -> group, this::getBaseDirectory)));
       for (int group : partitions) {
-        Path base = directory.resolve("base-" + group);
-        reader.downloadBase(group, base);
-        copies.put(group, new PartitionCopy(group, base, reader.getBase(group).getIndex()));
+        copies.put(
+            group,
+            new PartitionCopy(group, getBaseDirectory(group), reader.getBase(group).getIndex()));
       }
       reader.readEntries(
           partitions,
@@ -74,6 +77,10 @@ final class PartitionRebuilder {
       failure.cancel(false); // Skips the steps that are still queued.
       copies.values().forEach(PartitionCopy::closeCopy);
     }
+  }
+
+  private Path getBaseDirectory(int group) {
+    return directory.resolve("base-" + group);
   }
 
   /** An IOException keeps its type, because the restore is repeated after one. */
