@@ -36,7 +36,7 @@ kit and on three nodes, and must give equal streams, states and effects.
 It has no copy of the stream hash or the leaders, and no hedged requests, since any node forwards. A silent node therefore costs a request its timeout of 10 s, where the Java client moves on after 400 ms.
 
 ## Measurements
-All but the deploy were taken on a shared machine with a load of 50 to 100 on 32 cores, so only CPU times are given.
+These were taken on a shared machine with a load of 50 to 100 on 32 cores, so only CPU times are given. `deploy-production` has no figure from a quiet machine yet, and its default of four workers is an estimate from the first table.
 
 `node --import tsx benchmarks/host.ts` times the main thread's part of a delivery. These are µs, the median of three alternating runs of its bundle:
 
@@ -58,6 +58,13 @@ All but the deploy were taken on a shared machine with a load of 50 to 100 on 32
 
 The cost is linear in the size, and the largest item of the profile is `JSON.parse`. protobufjs was chosen because it generates code for each message. No other library was measured.
 
+## Fault runs
+| `surety chaos --sdk typescript` | Events | Obligations | Violations |
+|---|---|---|---|
+| `--seed 7 --duration 2m` | 39,605 | 21,214 | 0 |
+| `--seed 1 --duration 15s --archive none`, with five faults of workers | 20,822 | 10,326 | 0 |
+| `--seed 3 --duration 30s --archive none --providers rest` | 29,112 | 15,590 | 0 |
+
 ## Wrong guesses
 - A host's key was `PROCESSOR/STREAM`, on the assumption that a node restricts a processor's id. A test that expected the refusal of an id with a space waited forever. The key now starts with the id's length.
-- The first `deploy-production` took 23 s on the shared machine. The report showed that the host had withheld 178 s of the cluster's 270 s of core time, so that figure says nothing.
+- The first `deploy-production` took 23 s on the shared machine. The report showed that the host had withheld 178 s of the cluster's 270 s of core time, so that figure says nothing. It had no violation, and 530 refused appends.
