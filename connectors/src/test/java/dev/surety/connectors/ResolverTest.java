@@ -58,10 +58,10 @@ class ResolverTest {
     assertThat(resolver.requests.getFirst().line()).isEqualTo("GET /tokens/acme%2Feu HTTP/1.1");
     assertThat(resolver.requests.getFirst().headers())
         .containsEntry("Authorization", "Bearer resolver-secret");
-    fixture.monotonicNs += SECONDS.toNanos(945);
+    advanceSeconds(945);
     addToken("second-token", "T1", "");
     assertThat(sendForToken()).isEqualTo("second-token");
-    fixture.monotonicNs += SECONDS.toNanos(3_600);
+    advanceSeconds(3_600);
     assertThat(fixture.hasCredentials()).as("after cache_ttl").isFalse();
   }
 
@@ -69,7 +69,7 @@ class ResolverTest {
   void renewsATokenThatIsInUseBeforeItsEnd() throws InterruptedException {
     addToken("first-token", "T1", "");
     sendForToken();
-    fixture.monotonicNs += SECONDS.toNanos(3_000);
+    advanceSeconds(3_000);
     var requested = new CountDownLatch(1);
     resolver.addAction(socket -> requested.countDown());
 
@@ -102,10 +102,10 @@ class ResolverTest {
     addToken("first-token", "T1", "");
     fixture.resolveCredentials();
     fixture.credentialFingerprint = fixture.readCredentialFingerprint();
-    fixture.monotonicNs += SECONDS.toNanos(3_600);
+    advanceSeconds(3_600);
     addToken("second-token", "T1", "");
     assertThat(sendForToken()).isEqualTo("second-token");
-    fixture.monotonicNs += SECONDS.toNanos(3_600);
+    advanceSeconds(3_600);
     addToken("other-token", "T2", "");
 
     Evidence evidence = fixture.runCall(CALL_KIND_SEND);
@@ -216,6 +216,11 @@ class ResolverTest {
   void refusesABadSection(String entries, String message) {
     assertThatThrownBy(() -> fixture.configure(HTTP + ", credentials: {" + entries + "}"))
         .hasMessageContaining(message);
+  }
+
+  private void advanceSeconds(long seconds) {
+    long nextNs = fixture.getMonotonicNs() + SECONDS.toNanos(seconds);
+    fixture.monotonicNs = nextNs;
   }
 
   private void addToken(String token, String accountId, String furtherFields) {
