@@ -103,6 +103,22 @@ class RetentionTest extends RetentionTestBase {
   }
 
   @Test
+  void idThatIsUsedAgainAfterItsPeriodGetsNewKeys() {
+    for (int minutes : List.of(1, 2, 2, 1, 1)) {
+      setRules(createRule("", RETENTION, Duration.ofMinutes(minutes)));
+      appendEvents("a1");
+      fixture.advanceTime(Duration.ofMinutes(minutes).plusSeconds(15));
+    }
+    setRules();
+    appendEvents("a1");
+
+    assertThat(fixture.calls)
+        .map(call -> call.obligation().getIdempotencyKey())
+        .hasSize(6)
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
   void idsThatWereKeptWithoutAnEndExpireUnderALaterRule() {
     appendEvents("a1", "a2");
     trimHistory();

@@ -184,19 +184,26 @@ public final class ObligationsCommand {
           long limit)
       throws IOException {
     connection.runQuery(
-        (client, output) ->
-            output.printTable(
-                client
-                    .getAdmin()
-                    .listObligations(
-                        processorId,
-                        selection.toSelection().withVersion(version).withProvider(provider),
-                        filter)
-                    .map(ObligationStatus::json)
-                    .limit(limit)
-                    .iterator(),
-                LIST_COLUMNS,
-                "No obligations"));
+        (client, output) -> {
+          String stream = selection.getStream();
+          if (stream != null
+              && (filter == ObligationStatus.Filter.SETTLED
+                  || filter == ObligationStatus.Filter.ALL)) {
+            RetentionCommand.printTrimNotice(client, output, stream);
+          }
+          output.printTable(
+              client
+                  .getAdmin()
+                  .listObligations(
+                      processorId,
+                      selection.toSelection().withVersion(version).withProvider(provider),
+                      filter)
+                  .map(ObligationStatus::json)
+                  .limit(limit)
+                  .iterator(),
+              LIST_COLUMNS,
+              "No obligations");
+        });
   }
 
   @Command(name = "explain", description = "Show one obligation's attempts, evidence and outcome.")

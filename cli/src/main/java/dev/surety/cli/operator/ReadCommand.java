@@ -45,6 +45,10 @@ public final class ReadCommand implements Callable<Integer> {
     if (fromOffset != null) {
       return fromOffset;
     }
-    return output.isJson() ? 0 : SuretyClient.FIRST_RECORD;
+    if (output.isJson()) {
+      return 0;
+    }
+    RetentionCommand.printTrimNotice(client, output, stream);
+    return SuretyClient.FIRST_RECORD;
   }
 }

@@ -4,6 +4,7 @@ import static dev.surety.cli.operator.Output.createColumn;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.surety.client.AdminClient;
+import dev.surety.client.SuretyClient;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
@@ -84,6 +85,14 @@ final class RetentionCommand implements Callable<Integer> {
 
   static Output.Column<JsonNode> createPeriodColumn(String heading, String field) {
     return new Output.Column<>(heading, row -> formatPeriod(row.path(field).asLong()));
+  }
+
+  /** For a listing that starts at the stream's first remaining record. */
+  static void printTrimNotice(SuretyClient client, Output output, String stream) {
+    long firstOffset = client.getStream(stream).path("first_offset").asLong();
+    if (firstOffset > 0) {
+      output.printNotice("The retention has deleted the records before offset " + firstOffset);
+    }
   }
 
   static void sleepUntilNextPoll() throws InterruptedIOException {

@@ -33,6 +33,10 @@ final class SelectionOptions {
       description = "Exclusive.")
   private @Nullable Instant until;
 
+  @Nullable String getStream() {
+    return stream;
+  }
+
   boolean hasSelection() {
     return stream != null || prefix != null || since != null || until != null;
   }

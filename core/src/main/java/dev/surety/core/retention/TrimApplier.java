@@ -93,8 +93,8 @@ public final class TrimApplier {
     RetentionRule rule = RetentionPolicy.selectRule(state.getConfiguration(), name);
     var ids = new TrimmedIds(stream, rule.getDeduplicationMs(), budget);
     TrimRules.Hold hold = trimRecords(stream, rule.getRetentionMs(), ids, budget);
-    ids.storeChunk();
-    long dueAtMs = Math.min(hold.dueAtMs(), ids.deleteExpiredIds());
+
+    long dueAtMs = Math.min(hold.dueAtMs(), ids.finishTrim());
     TrimSchedule.scheduleStream(stream, dueAtMs, hold.blocker());
     stream.finish();
   }
@@ -117,7 +117,7 @@ public final class TrimApplier {
       }
       if (record.hasEvent()
           && !record.getEvent().getSource().equals(RecordEvents.PROCESSOR_SOURCE)) {
-        ids.addEvent(offset, record.getTimeMs(), record.getEvent());
+        ids.addEvent(offset, record);
       }
       marks.deleteMarks(offset, record);
       new EmitChains(stream).deleteCount(offset, record);

@@ -7,6 +7,7 @@ import dev.surety.core.state.Table;
 import dev.surety.core.store.Key;
 import dev.surety.protocol.Event;
 import dev.surety.protocol.OffsetValue;
+import dev.surety.protocol.StreamRecord;
 import dev.surety.protocol.TrimState;
 import dev.surety.protocol.TrimmedIdChunk;
 import java.util.Objects;
@@ -20,21 +21,26 @@ final class TrimmedIds {
   private final long periodMs;
   private final TrimBudget budget;
   private final TrimmedIdChunk.Builder newChunk = TrimmedIdChunk.newBuilder();
+  private long expiredTimeMs;
 
   /**
    * @param periodMs 0 has no end
    */
   TrimmedIds(StreamWriter stream, long periodMs, TrimBudget budget) {
+
     this.budget = budget;
     this.stream = stream;
     this.periodMs = periodMs;
   }
 
-  /** Call when the record of {@code event} is deleted. An emitted event has no stored id. */
-  void addEvent(long offset, long timeMs, Event event) {
+  /** Call when {@code record} is deleted. An emitted event has no stored id. */
+  void addEvent(long offset, StreamRecord record) {
+    Event event = record.getEvent();
+    long timeMs = Math.max(record.getTimeMs(), record.getIdGeneration());
     Key key = createIdKey(event.getSource(), event.getId());
     if (isExpired(timeMs)) {
       deleteId(key, 0);
+      expiredTimeMs = Math.max(expiredTimeMs, timeMs);
       return;
     }
     stream.store.put(
@@ -49,8 +55,17 @@ final class TrimmedIds {
         .setMaxTimeMs(Math.max(newChunk.getMaxTimeMs(), timeMs));
   }
 
-  /** Must follow the last {@link #addEvent}. */
-  void storeChunk() {
+  /** Must follow the last {@link #addEvent}. Returns when the next ids are due. */
+  long finishTrim() {
+    storeChunk();
+    long dueAtMs = deleteExpiredIds();
+    if (expiredTimeMs > stream.getTrimState().getExpiredIdTimeMs()) {
+      stream.setTrimState(stream.getTrimState().toBuilder().setExpiredIdTimeMs(expiredTimeMs));
+    }
+    return dueAtMs;
+  }
+
+  private void storeChunk() {
     if (newChunk.getIdsCount() == 0) {
       return;
     }
@@ -63,7 +78,7 @@ final class TrimmedIds {
   }
 
   /** Deletes expired chunks with their ids, and returns when the next chunk is due. */
-  long deleteExpiredIds() {
+  private long deleteExpiredIds() {
     while (periodMs > 0 && stream.getTrimState().getIdCount() > 0) {
       TrimState trim = stream.getTrimState();
       Key key = createChunkKey(trim.getFirstChunkNumber());
@@ -79,6 +94,7 @@ final class TrimmedIds {
       }
       stream.store.delete(key);
       budget.addCost(0, key.getBytes().length + chunk.getSerializedSize());
+      expiredTimeMs = Math.max(expiredTimeMs, chunk.getMaxTimeMs());
       stream.setTrimState(
           trim.toBuilder()
               .setFirstChunkNumber(trim.getFirstChunkNumber() + 1)

@@ -18,10 +18,12 @@ public final class DerivedIds {
   private static final MessageDigest EMPTY_DIGEST = lookUpDigest();
 
   private final String[] scope;
+  private final long idGeneration;
 
   public DerivedIds(
       StreamWriter stream, String processorId, long sourceOffset, StreamRecord source) {
     String name = stream.keys.getStream();
+    idGeneration = source.getIdGeneration();
     scope =
         new String[] {
           stream.state.getConfiguration().getClusterId(),
@@ -57,6 +59,9 @@ public final class DerivedIds {
       digest.update(bytes);
     }
     digest.update((byte) kind);
+    if (idGeneration != 0) {
+      digest.update(ByteBuffer.allocate(Long.BYTES).putLong(idGeneration).array());
+    }
     return HexFormat.of().formatHex(digest.digest(number.putInt(0, index).array()), 0, 16);
   }
 

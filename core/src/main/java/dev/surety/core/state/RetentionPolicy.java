@@ -26,6 +26,21 @@ public final class RetentionPolicy {
     return RetentionRule.getDefaultInstance();
   }
 
+  /**
+   * Returns the id generation of a new event, which exceeds that of every event whose id was
+   * deleted. It changes only once in a deduplication period, so that an append which is repeated
+   * after a recovery has lost it mostly keeps its keys.
+   */
+  public static long computeIdGeneration(StreamWriter stream) {
+    long expiredMs = stream.getTrimState().getExpiredIdTimeMs();
+    if (expiredMs == 0) {
+      return 0;
+    }
+    long periodMs =
+        selectRule(stream.state.getConfiguration(), stream.keys.getStream()).getDeduplicationMs();
+    return Math.max(expiredMs + 1, periodMs == 0 ? 0 : stream.nowMs / periodMs * periodMs);
+  }
+
   /** Returns the shortest retention of any rule, or {@link #NEVER}. */
   public static long getMinRetentionMs(ClusterConfigurationOrBuilder configuration) {
     long minMs = NEVER;

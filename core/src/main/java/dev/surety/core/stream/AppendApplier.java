@@ -5,6 +5,7 @@ import dev.surety.core.record.RecordDigests;
 import dev.surety.core.record.RecordEvents;
 import dev.surety.core.state.CommandResult;
 import dev.surety.core.state.PartitionState;
+import dev.surety.core.state.RetentionPolicy;
 import dev.surety.core.state.StreamWriter;
 import dev.surety.core.state.Table;
 import dev.surety.core.store.Key;
@@ -124,12 +125,14 @@ public final class AppendApplier {
       return rejectAsConflict(
           OffsetConflicts.formatMessage(request.getExpectedOffset(), firstOffset));
     }
+    long idGeneration = RetentionPolicy.computeIdGeneration(stream);
     for (Event event : newEvents) {
       long offset =
           stream.appendRecord(
               createRecord
                   .get()
                   .setImported(request.getImported())
+                  .setIdGeneration(idGeneration)
                   .setKeepsTimers(request.getKeepsTimers())
                   .setEvent(event)
                   .build());

@@ -72,6 +72,12 @@ class RetentionMutantTest extends MutantTest {
             "if (true)",
             Detector.simulateRetention("idempotency key is reused|repeated id")),
         new Mutant(
+            "REUSED_ID_KEEPS_ITS_KEYS",
+            "core.state.DerivedIds",
+            "if (idGeneration != 0)",
+            "if (false)",
+            Detector.runTest("core.RetentionTest#idThatIsUsedAgainAfterItsPeriodGetsNewKeys")),
+        new Mutant(
             "MARK_GOES_WITH_ITS_EVENT",
             "core.rerun.RerunMarks",
             "&& mark.getReplacedUntilOffset() <= trimmedOffset",
