@@ -10,6 +10,7 @@ final class Confirmation {
   private boolean isConfirmed;
 
   /** Returns only if --yes was given, or the user has typed {@code expectedAnswer}. */
+  @SuppressWarnings("SystemConsoleNull") // From JDK 25 it is null again without a terminal.
   void requireAnswer(Connection connection, String warning, String expectedAnswer)
       throws IOException {
     if (isConfirmed) {

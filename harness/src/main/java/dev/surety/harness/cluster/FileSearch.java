@@ -59,7 +59,9 @@ public final class FileSearch {
   private static boolean containsText(Path file, String text) throws IOException {
     try (InputStream input = Files.newInputStream(file)) {
       String tail = "";
-      for (byte[] block; (block = input.readNBytes(BLOCK_BYTES)).length > 0; ) {
+      for (byte[] block = input.readNBytes(BLOCK_BYTES);
+          block.length > 0;
+          block = input.readNBytes(BLOCK_BYTES)) {
         String content = tail + new String(block, ISO_8859_1);
         if (content.contains(text)) {
           return true;
