@@ -20,3 +20,17 @@ A worker has its jars on the class path only with the option, after the others, 
 ## Optional metadata
 A malformed trace context is now dropped, in the body and in `ce-` headers. Three more valid events were refused: one that a proxy's `traceparent` took over the limit of attributes,
 a leap second, and a time with more than nine decimals.
+
+## Measured
+`journal/experiments/waits/run.sh DISTRIBUTION load MODE`: 32,000 events with one effect each, on three nodes, alternately. The machine was shared and heavily loaded, and the runs are short.
+On the build without waits, the script ends after this figure.
+
+| Build | The nodes' CPU, in µs an event |
+|---|---|
+| Before waits and tracing | 565, 452, 494 |
+| Tracing off | 723, 441, 520 |
+| On, every event sampled | 639, 694 |
+| On, with a stopped collector | 546 |
+
+The second and third pairs differ by -2% and +5%, and the first by +28%, so these runs are too noisy to exclude a small cost while tracing is off.
+Beside the stopped collector a settled append took 5.9 ms at the median, against 4.9 to 10.9 ms without tracing. The nodes dropped spans, and logged that.
