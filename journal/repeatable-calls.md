@@ -18,7 +18,8 @@ Only the last was built.
 
 A stream's head counts its holds, so no other stream pays a read. The leader times each hold with the lapse clock of doubts, also while its lane is empty. Otherwise an obligation a week later would wait the whole time. It commits the elapsed time, because a fifth of the simulation's seeds end with terms that are shorter than a lapse.
 
-A restore needed no new rule: a reservation becomes an open attempt, which causes a hold like any other (mutant `LOST_REPEAT_HOLDS_NO_LANE`).
+At a restore a reservation becomes an open attempt, which causes a hold like any other (mutant `LOST_REPEAT_HOLDS_NO_LANE`). I guessed that this was enough, and the simulation agreed. The exploration did not: if both obligations of a lane are reserved and sent, a restore that lacks the first outcome repeats the first after the second.
+Production avoided that only because it reserves behind a head only with keys, which a changed contract defeats. Now a successor waits for the archive to have a repeatable predecessor's outcome (mutant `SUCCESSOR_PRECEDES_ARCHIVED_REPEAT`).
 
 ## What it costs
 - A rejected repeat cannot speak for the unanswered request, so that pair ends as `outcome_unknown`, with the rejection's code.

@@ -70,12 +70,18 @@ public final class Reservations {
    * Passes on what {@code next} has to wait for, once its predecessor has an outcome in the entry
    * {@code index}. A restore that lacks an outcome other than fulfilled sends the predecessor
    * again, which must not take effect after its successor.
+   *
+   * @param isRepeatable no key or lookup stops that send after a fulfilled outcome either
    */
   public static void inheritBarrier(
-      OpenObligation settled, Outcome outcome, long index, OpenObligation.Builder next) {
+      OpenObligation settled,
+      Outcome outcome,
+      boolean isRepeatable,
+      long index,
+      OpenObligation.Builder next) {
     long inherited =
         outcome.getKind() == OutcomeKind.OUTCOME_KIND_FULFILLED ? settled.getBarrierIndex() : index;
-    next.setBarrierIndex(Math.max(next.getBarrierIndex(), inherited));
+    next.setBarrierIndex(Math.max(next.getBarrierIndex(), isRepeatable ? index : inherited));
   }
 
   public static boolean isValidInEpoch(OpenObligation obligation, long epoch) {

@@ -7,6 +7,7 @@ import dev.surety.core.replay.ForgottenAttempts;
 import dev.surety.core.replay.ForgottenRecords;
 import dev.surety.core.replay.RestoredDoubts;
 import dev.surety.core.restore.RestorePolicy;
+import dev.surety.core.state.ProviderVersions;
 import dev.surety.core.state.RolloutCounters;
 import dev.surety.core.state.StreamWriter;
 import dev.surety.core.state.Table;
@@ -299,7 +300,8 @@ public final class ObligationWriter {
       OpenObligation.Builder next =
           stream.state.getOpenObligation(stream.keys, removed.getNextOffset()).toBuilder();
       if (stream.state.hasBarrier()) {
-        Reservations.inheritBarrier(removed, outcome, stream.state.getEntryIndex(), next);
+        Reservations.inheritBarrier(
+            removed, outcome, wasRepeatable(stream, removed), stream.state.getEntryIndex(), next);
       }
       if (removed.hasPreviousOffset()) {
         next.setPreviousOffset(removed.getPreviousOffset());
@@ -318,6 +320,18 @@ public final class ObligationWriter {
       storeObligation(stream, removed.getNextOffset(), next.build());
     }
     stream.store.put(laneKey, ends.build());
+  }
+
+  /** The reply that settles an obligation also unpins its provider version. */
+  private static boolean wasRepeatable(StreamWriter stream, OpenObligation settled) {
+    long version = settled.getPinnedProviderVersion();
+    ProviderDefinition provider = stream.state.getCurrentProvider(settled.getProvider());
+    if (settled.hasReservation() && version != 0 && version != provider.getVersion()) {
+      provider =
+          ProviderVersions.loadVersion(
+              stream.state, settled.getProvider(), version, settled.getAccount());
+    }
+    return provider.getContract().getRepeatable();
   }
 
   static void storeObligation(StreamWriter stream, long offset, OpenObligation obligation) {

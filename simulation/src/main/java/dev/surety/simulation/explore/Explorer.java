@@ -304,6 +304,7 @@ public final class Explorer {
         ? world.settle(
             reply.index(),
             transition.outcome(),
+            contract.getRepeatable(),
             EffectRules.holdsLane(transition.obligation(), contract, transition.outcome()))
         : world.withItem(
             reply.index(),

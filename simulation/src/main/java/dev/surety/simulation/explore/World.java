@@ -102,11 +102,11 @@ record World(List<Item> lane, Set<Message> messages, boolean reordered, @Nullabl
   }
 
   World settle(int index, Outcome outcome) {
-    return settle(index, outcome, /* holdsLane= */ false);
+    return settle(index, outcome, /* isRepeatable= */ false, /* holdsLane= */ false);
   }
 
   /** Records an outcome. Only a send can still matter after it. */
-  World settle(int index, Outcome outcome, boolean holdsLane) {
+  World settle(int index, Outcome outcome, boolean isRepeatable, boolean holdsLane) {
     Set<Message> remaining = new HashSet<>(messages);
     remaining.removeIf(message -> message.index() == index && !isSend(message));
     World result =
@@ -122,7 +122,11 @@ record World(List<Item> lane, Set<Message> messages, boolean reordered, @Nullabl
     }
     if (archive != null) {
       Reservations.inheritBarrier(
-          Objects.requireNonNull(lane.get(0).open()), outcome, UNARCHIVED_INDEX, head);
+          Objects.requireNonNull(lane.get(0).open()),
+          outcome,
+          isRepeatable,
+          UNARCHIVED_INDEX,
+          head);
     }
     return result.withItem(1, lane.get(1).withOpen(head.build()));
   }

@@ -22,6 +22,12 @@ class RepeatableMutantTest extends MutantTest {
                 + ".anyMatch(attempt -> attempt.getOpen() && !attempt.hasLostEpoch());",
             Detector.exploreRestores("reordered")),
         new Mutant(
+            "SUCCESSOR_PRECEDES_ARCHIVED_REPEAT",
+            "core.effect.Reservations",
+            "isRepeatable ? index : inherited",
+            "inherited",
+            Detector.exploreRestores("reordered")),
+        new Mutant(
             "DECLINED_REPEAT_IS_FINAL",
             "core.effect.EvidenceRules",
             "(evidence.getAttemptOnly() || contract.getRepeatable())",
