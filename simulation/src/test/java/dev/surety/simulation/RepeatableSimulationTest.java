@@ -24,6 +24,17 @@ class RepeatableSimulationTest {
     assertThat(repeatCount).isGreaterThan(30);
   }
 
+  /** The old cluster's request and its repeat are two messages. */
+  @Test
+  void explorationFindsNoViolationWhileALostRequestIsInFlight() {
+    Explorer.Result result =
+        new Explorer(LegalContracts.createRepeatable(5_000), new Explorer.Bounds(1, 2, 1))
+            .explore();
+
+    assertThat(result.violation()).isNull();
+    assertThat(result.stateCount()).isGreaterThan(10_000);
+  }
+
   @Test
   void explorationFindsNoViolationWithThreeAttempts() {
     Explorer.Result result =

@@ -20,7 +20,8 @@ class RepeatableMutantTest extends MutantTest {
             "&& mayHaveEffect(settled);",
             "&& settled.getHistory().getAttemptsList().stream()"
                 + ".anyMatch(attempt -> attempt.getOpen() && !attempt.hasLostEpoch());",
-            Detector.exploreRestores("reordered")),
+            Detector.runTest(
+                "simulation.RepeatableSimulationTest#explorationFindsNoViolationWhileALostRequestIsInFlight")),
         new Mutant(
             "SUCCESSOR_PRECEDES_ARCHIVED_REPEAT",
             "core.effect.Reservations",
