@@ -15,6 +15,12 @@ import org.jspecify.annotations.Nullable;
  * StreamShares share} of them.
  */
 final class ConnectionPool {
+  /** Only a new connection resolves the provider's name again, and so follows a new address. */
+  private static final long LIFETIME_NS = TimeUnit.SECONDS.toNanos(60);
+
+  /** Keeps the handshakes of connections that were opened together apart. */
+  private static final long LIFETIME_STEP_NS = TimeUnit.SECONDS.toNanos(1);
+
   /** The reserve of the streams' shares comes on top. */
   private static final int MAX_CONNECTION_COUNT = 1024;
 
@@ -103,6 +109,10 @@ final class ConnectionPool {
   void releaseConnection(PooledConnection connection, int keepAliveSeconds) {
     endUse(connection);
     if (!connection.isOpen()) {
+      return;
+    }
+    if (clock.getMonotonicNs() - connection.lifetimeEndNs >= 0) {
+      connection.close();
       return;
     }
     releaseCount++;
@@ -252,7 +262,11 @@ final class ConnectionPool {
   private void onConnected(Channel channel, long concurrentReleaseCount) {
     connectingCount--;
     openCount++;
-    var connection = new PooledConnection(channel, this);
+    var connection =
+        new PooledConnection(
+            channel,
+            this,
+            clock.getMonotonicNs() + LIFETIME_NS + openCount % 16 * LIFETIME_STEP_NS);
     channel.closeFuture().addListener(ignored -> onClosed(connection));
     if (origin.tls() && concurrentReleaseCount > openCount) {
       // Calls end sooner than a handshake, so they may be waiting only for CPU time.

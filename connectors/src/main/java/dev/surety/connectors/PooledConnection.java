@@ -42,6 +42,9 @@ final class PooledConnection extends ChannelInboundHandlerAdapter {
   /** The stream against whose share of the pool this connection counts, or null if it is idle. */
   @Nullable String stream;
 
+  /** It is closed after the first response from this time on. */
+  final long lifetimeEndNs;
+
   private final Channel channel;
   private final ConnectionPool pool;
   private @Nullable ResponseListener listener;
@@ -51,7 +54,8 @@ final class PooledConnection extends ChannelInboundHandlerAdapter {
   private int keepAliveSeconds;
   private long expiryNs;
 
-  PooledConnection(Channel channel, ConnectionPool pool) {
+  PooledConnection(Channel channel, ConnectionPool pool, long lifetimeEndNs) {
+    this.lifetimeEndNs = lifetimeEndNs;
     this.channel = channel;
     this.pool = pool;
     // With a zero linger time, the kernel discards unsent bytes on close and on process exit.

@@ -111,6 +111,19 @@ class HttpProviderGatewayTest {
   }
 
   @Test
+  void replacesAConnectionThatIsNeverIdle() {
+    fixture.configure(PROVIDER + "connection_idle_timeout: 1m");
+    for (int count = 0; count < 5; count++) {
+      fixture.runCall(CALL_KIND_SEND, 200, "{}");
+      fixture.advanceClock(TimeUnit.SECONDS.toNanos(40));
+    }
+
+    assertThat(fixture.server.requests)
+        .extracting(ScriptedServer.Request::connectionIndex)
+        .containsExactly(0, 0, 0, 1, 1);
+  }
+
+  @Test
   void doesNotReuseAConnectionNearTheProvidersKeepAliveTimeout() {
     fixture.runCall(CALL_KIND_SEND, 200, "{}", "Keep-Alive: timeout=20, max=100");
     fixture.advanceClock(TimeUnit.SECONDS.toNanos(19));

@@ -81,6 +81,8 @@ final class S3Store implements ObjectStore {
                 Apache5HttpClient.builder()
                     .connectionTimeout(timeouts.idleTimeout())
                     .socketTimeout(timeouts.idleTimeout())
+                    // A new connection follows a new address of the store.
+                    .connectionTimeToLive(Duration.ofMinutes(1))
                     .expectContinueEnabled(false)
                     .maxConnections(MAX_CONNECTION_COUNT))
             // Other vendors reject chunked encoding and trailers. Objects have their own checksums.
