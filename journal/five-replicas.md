@@ -48,4 +48,7 @@ One run each, on 12 cores of a machine that other work shared.
 
 `surety bench two-node-kill`: the p99 to resume was 644 ms and the maximum 646 ms. While three nodes served, the append p99 was 191 ms. The repair took 10.6 s, with an append p99 of 167 ms.
 
+`surety bench throughput --keys uniform --nodes 5 --rate 5000 --seconds 15 --streams 20000` gave 915 events for each CPU second with three replicas, and 834 with five. The append p50 was 46 and 113 ms.
+The load average was about 100, and the runs were too short to warm up, so the cost on idle machines is not known.
+
 `surety chaos` had no violation in three runs: five replicas in three zones with lost and old disks (22,881 acknowledged events), three replicas with three lost zones (74,436), and five nodes through restores, images and reboots (58,384).
