@@ -49,6 +49,9 @@ A probe appended 100 events a second to another stream of the same partition, wh
 | With it | nothing | | | | 22, 48 |
 | | 1 event | 0.1 | 27 | 82 | 41, 80 |
 | | 10,000,000 events | 81 | 98 | 273 | 19, 63 |
+| With it, again | nothing | | | | 8, 18 |
+| | 1 event | 0.1 | 28 | 88 | 49, 89 |
+| | 10,000,000 events | 99 | 114 | 358 | 19, 73 |
 
 ## What remains
 
