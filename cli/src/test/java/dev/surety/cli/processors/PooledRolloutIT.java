@@ -107,7 +107,10 @@ class PooledRolloutIT {
     List<String> effectIds = cluster.getEffectEventIds(ORGANIZATION);
     for (int index = 0; index < PROJECT_COUNT; index++) {
       String prefix = "project" + index + "/";
-      assertThat(effectIds.stream().filter(id -> id.startsWith(prefix)).map(id -> id.split("/")[1]))
+      assertThat(
+              effectIds.stream()
+                  .filter(id -> id.startsWith(prefix))
+                  .map(id -> id.split("/", -1)[1]))
           .as(prefix)
           .isEqualTo(eventIds);
     }
