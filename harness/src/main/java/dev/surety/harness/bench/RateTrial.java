@@ -79,7 +79,8 @@ record RateTrial(
             .printLine("  the backlog is %.2f s of load", backlogSeconds.getLast());
       }
     }
-    boolean hasArchive = testbed.getClient().getJson("/v1/archive").hasNonNull("exact_from");
+    boolean hasArchive =
+        testbed.getClient().getJson("/v1/cluster").path("archive").hasNonNull("exact_from");
     boolean sustained =
         isSustained(backlogSeconds, duration.toSeconds(), hasArchive ? ARCHIVE_DELAY_SECONDS : 0);
     double completedPerSecond =

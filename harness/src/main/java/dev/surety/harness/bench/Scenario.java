@@ -165,7 +165,7 @@ record Scenario(String name, Control control, Body body, List<Figure> figures) {
             ResidentDeployScenario.NAME,
             Control.FULL,
             ResidentDeployScenario::run,
-            new Figure("resume_p99_ms", 20_000, 12_000),
+            new Figure("resume_p99_ms", 13_800, 12_000),
             new Figure("refused_append_count", 0, 0)),
         create(
             RetentionScenario.NAME,
