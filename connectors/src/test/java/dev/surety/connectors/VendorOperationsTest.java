@@ -2,7 +2,9 @@ package dev.surety.connectors;
 
 import static dev.surety.connectors.GatewayFixture.KEY;
 import static dev.surety.connectors.GatewayFixture.getKindName;
+import static dev.surety.protocol.CallKind.CALL_KIND_LOOKUP;
 import static dev.surety.protocol.CallKind.CALL_KIND_SEND;
+import static dev.surety.protocol.RefusalScope.REFUSAL_SCOPE_CALL;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.surety.protocol.CallKind;
@@ -10,6 +12,8 @@ import dev.surety.protocol.Evidence;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -50,6 +54,16 @@ class VendorOperationsTest {
           kubernetes_delete | "" | {'name':'../secrets/a','namespace':'n','uid':'u'} | INVALID | payload.name
           kubernetes_delete | "" | {'name':'$POD','namespace':'n'} | INVALID | payload.uid
           kubernetes_delete | "" | {'name':'$POD','namespace':'other','uid':'u'} | REFUSED | payload.namespace
+          slack | "" | {'text':'a','thread_ts':'1.000100'} | INVALID | withOperation selects one of [reply]
+          slack | "" | {'text':'a','blocks':['b']} | INVALID | payload.blocks
+          slack | reply | {'text':'a'} | INVALID | payload.thread_ts
+          slack | reply | {'text':'a','thread_ts':1700000000.000100} | INVALID | payload.thread_ts
+          slack | reply | {'text':'a','thread_ts':'1700000000.0001'} | INVALID | payload.thread_ts
+          slack | edit | {'text':'a'} | MISCONFIGURED | reply
+          github | comment | {'number':'1/../2','body':'a'} | INVALID | payload.number
+          github | comment | {'number':1} | INVALID | body or text
+          github | request_reviewers | {'number':1,'reviewers':[]} | INVALID | reviewers or team_reviewers
+          github | request_reviewers | {'number':1,'team_reviewers':['balsa/a']} | INVALID | payload.team_reviewers
           """)
   void rejectsABadPayloadWithoutARequest(
       String connector, String operation, String payload, String kind, String message)
@@ -84,6 +98,94 @@ class VendorOperationsTest {
     Evidence evidence = runCall(CallKind.valueOf("CALL_KIND_" + callName), status, body);
     assertThat(getKindName(evidence)).isEqualTo(kind);
     assertThat(evidence.getAttemptOnly()).isEqualTo(kind.equals("DECLINED"));
+  }
+
+  @Test
+  void escapesEveryMentionInTheTextOfBlocks() throws IOException {
+    configure(
+        "slack",
+        "reply",
+        "{'text':'a','thread_ts':'1.000100','blocks':[{'type':'section','fields':"
+            + "[{'type':'mrkdwn','text':'*<!here>* @here','verbatim':false}]},"
+            + "{'type':'markdown','text':'<@U1>'}]}");
+    Evidence evidence =
+        runCall(CALL_KIND_SEND, 200, "{'ok':true,'ts':'2.0','message':{'thread_ts':'1.000100'}}");
+    assertThat(fixture.getLastRequest().body())
+        .contains(quote("'text':'*&lt;!here&gt;* @here','verbatim':true"), "&lt;@U1&gt;")
+        .contains(quote("'thread_ts':'1.000100'"));
+    assertThat(evidence.getResultJson().toStringUtf8())
+        .isEqualTo(quote("{'ts':'2.0','channel':'C0001','thread_ts':'1.000100'}"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, ABSENT", "false, UNTRACEABLE"})
+  void readsTheThreadAndThenTheChannel(boolean neverDeleted, String kind) throws IOException {
+    configure(
+        "slack",
+        "reply",
+        "{'text':'a','thread_ts':'1.000100'}",
+        "messages_never_deleted: " + neverDeleted);
+    String page = "{'ok':true,'messages':[],'response_metadata':{'next_cursor':'%s'}}";
+    runCall(CALL_KIND_LOOKUP, 200, page.formatted("a:b"));
+    runCall(CALL_KIND_LOOKUP, 200, page.formatted(""));
+    assertThat(fixture.getLastRequest().line())
+        .contains("/conversations.replies?", "ts=1.000100", "cursor=a%3Ab");
+    assertThat(getKindName(runCall(CALL_KIND_LOOKUP, 200, page.formatted("")))).isEqualTo(kind);
+    assertThat(fixture.getLastRequest().line()).contains("/conversations.history?");
+  }
+
+  @Test
+  void widensAThrottledPostToTheWorkspaceButNotAThrottledLookup() throws IOException {
+    configure("slack", "reply", "{'text':'a','thread_ts':'1.000100'}");
+    assertThat(runCall(CALL_KIND_SEND, 429, "").getScopeUnknown()).isTrue();
+    assertThat(runCall(CALL_KIND_LOOKUP, 429, "").getScope()).isEqualTo(REFUSAL_SCOPE_CALL);
+  }
+
+  @Test
+  void putsTheTextOfACommentIntoAFenceThatItCannotClose() throws IOException {
+    configure("github", "comment", "{'number':7,'body':'Log:','text':'```\\n@all'}");
+    runCall(CALL_KIND_SEND, 500, "");
+    assertThat(fixture.getLastRequest().line()).contains("/repos/balsa/app/issues/7/comments");
+    assertThat(fixture.getLastRequest().body())
+        .contains(KEY + " -->\\n\\nLog:\\n\\n````\\n```\\n@all\\n````\"");
+  }
+
+  @Test
+  void followsARenamedRepositoryAndIgnoresAQuotedKey() throws IOException {
+    configure("github", "comment", "{'number':7,'body':'a'}");
+    runCall(CALL_KIND_LOOKUP, 301, "", "Location: /repositories/42/issues/7/comments");
+    Evidence evidence =
+        runCall(CALL_KIND_LOOKUP, 200, "[{'id':1,'body':'> <!-- surety-key: $KEY -->'}]");
+    assertThat(fixture.getLastRequest().line()).contains("/repositories/42/issues/7/comments?");
+    assertThat(getKindName(evidence)).isEqualTo("UNTRACEABLE");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          'requested_reviewer':{'type':'User','login':'ADA'} | 0 | UNTRACEABLE
+          'requested_reviewer':{'type':'User','login':'ada'} | 2 | ABSENT
+          'requested_reviewer':{'type':'User','login':'eve'} | 0 | ABSENT
+          'requested_reviewer':{'type':'Bot','login':'eve'} | 0 | UNTRACEABLE
+          'requested_reviewer':null | 0 | UNTRACEABLE
+          'requested_team':{'slug':'core'} | 0 | UNTRACEABLE
+          'requested_team':{'slug':'docs'} | 0 | ABSENT
+          """)
+  void provesAReviewRequestAbsentOnlyIfNoEventMayBeIts(String reviewer, int ageHours, String kind)
+      throws IOException {
+    configure(
+        "github",
+        "request_reviewers",
+        "{'number':7,'reviewers':['ada'],'team_reviewers':['core']}");
+    runCall(CALL_KIND_LOOKUP, 200, "{'users':[{'login':'ada'}],'teams':[]}");
+    String events =
+        "[{'event':'review_requested','created_at':'%s',%s}]"
+            .formatted(Instant.now().minus(Duration.ofHours(ageHours)), reviewer);
+    assertThat(getKindName(runCall(CALL_KIND_LOOKUP, 200, events))).isEqualTo(kind);
+    assertThat(fixture.getLastRequest().line()).contains("/issues/7/events?");
   }
 
   private Evidence runCall(CallKind kind, int status, String body, String... headerLines) {
