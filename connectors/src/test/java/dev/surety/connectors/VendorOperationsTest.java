@@ -7,14 +7,22 @@ import static dev.surety.protocol.CallKind.CALL_KIND_SEND;
 import static dev.surety.protocol.RefusalScope.REFUSAL_SCOPE_CALL;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.standardwebhooks.Webhook;
+import dev.surety.connectors.vendor.StripeChargeConnector;
 import dev.surety.protocol.CallKind;
 import dev.surety.protocol.Evidence;
+import dev.surety.sdk.connector.Call;
+import dev.surety.sdk.connector.Contract;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -188,6 +196,91 @@ class VendorOperationsTest {
     assertThat(fixture.getLastRequest().line()).contains("/issues/7/events?");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          stripe | "" | 402 | {'error':{'type':'card_error','code':'card_declined','decline_code':'insufficient_funds'}} | DECLINED_PENDING_ABORT | insufficient_funds
+          stripe | "" | 402 | {'error':{'payment_intent':{'id':'pi_1','status':'requires_payment_method','last_payment_error':{'code':'expired_card','decline_code':null}}}} | DECLINED_PENDING_ABORT | expired_card
+          stripe | "" | 200 | {'id':'pi_1','status':'requires_action'} | DECLINED_PENDING_ABORT | authentication_required
+          stripe | "" | 400 | {'error':{'payment_intent':{'id':'pi_1','status':'canceled','cancellation_reason':'automatic'}}} | DECLINED | canceled
+          stripe_refund | "" | 400 | {'error':{'code':'refund_disputed_payment'}} | INVALID | refund_disputed_payment
+          stripe_refund | "" | 400 | {'error':{'code':'charge_not_refundable'}} | INVALID | charge_not_refundable
+          stripe_refund | "" | 200 | {'id':'re_1','object':'refund','status':'failed','failure_reason':'lost_or_stolen_card'} | DECLINED | lost_or_stolen_card
+          slack | "" | 200 | {'ok':false,'error':'is_archived'} | INVALID | is_archived
+          slack | "" | 200 | {'ok':false,'error':'channel_not_found'} | REFUSED | channel_not_found
+          github | comment | 422 | {'errors':[{'code':'unprocessable','message':'Body is too long'}]} | INVALID | unprocessable
+          github | comment | 404 | {'message':'Not Found'} | REFUSED | 404
+          github | comment | 403 | {'message':'Unable to create comment because issue is locked.'} | REFUSED | 403
+          kubernetes | "" | 403 | {'kind':'Status','reason':'Forbidden'} | REFUSED | Forbidden
+          """)
+  void carriesTheCodeOfARejection(
+      String connector, String operation, int status, String body, String kind, String code)
+      throws IOException {
+    configure(connector, operation, "{'payment_intent':'pi_1','text':'a','number':1,'image':'i'}");
+    fixture.checksPayloadFields = false;
+    Evidence evidence = runCall(CALL_KIND_SEND, status, body);
+    assertThat(getKindName(evidence)).isEqualTo(kind);
+    assertThat(evidence.getCode()).isEqualTo(code);
+  }
+
+  @Test
+  void confirmsAChargeUnderFewKeysInADay() {
+    assertThat(listConfirmKeys(Duration.ofSeconds(30))).hasSize(2);
+    assertThat(listConfirmKeys(Duration.ofHours(1))).hasSize(9);
+    assertThat(listConfirmKeys(Duration.ofDays(1))).hasSize(31);
+  }
+
+  private static List<String> listConfirmKeys(Duration duration) {
+    var connector = new StripeChargeConnector();
+    return LongStream.range(0, duration.toSeconds() / 5)
+        .mapToObj(
+            index ->
+                new Call(
+                    KEY,
+                    "s",
+                    "cus_1",
+                    "{}",
+                    "",
+                    0,
+                    index * 5_000,
+                    "pi_1",
+                    "",
+                    OptionalLong.empty(),
+                    Contract.NONE,
+                    Map.of("token", "t")))
+        .map(call -> connector.buildSend(call).request().getHeaders().get("Idempotency-Key"))
+        .distinct()
+        .toList();
+  }
+
+  @Test
+  void signsAWebhookWithBothSecretsOfARotation() throws Exception {
+    List<String> secrets = List.of("whsec_" + "a".repeat(32), "whsec_" + "b".repeat(32));
+    configure(
+        "http",
+        "",
+        "{}",
+        "secret: 'file:" + Files.writeString(directory.resolve("new"), secrets.getFirst()) + "'",
+        "previous_secret: 'file:"
+            + Files.writeString(directory.resolve("old"), secrets.getLast())
+            + "'");
+    assertThat(getKindName(runCall(CALL_KIND_SEND, 410, ""))).isEqualTo("MISCONFIGURED");
+    Map<String, List<String>> headers = new HashMap<>();
+    fixture.getLastRequest().headers().forEach((name, value) -> headers.put(name, List.of(value)));
+    for (String secret : secrets) {
+      new Webhook(secret).verify(fixture.getLastRequest().body(), headers);
+    }
+  }
+
+  @Test
+  void pausesNoAccountForA410WithoutASigningSecret() throws IOException {
+    configure("http", "", "{}");
+    assertThat(getKindName(runCall(CALL_KIND_SEND, 410, ""))).isEqualTo("REFUSED");
+  }
+
   private Evidence runCall(CallKind kind, int status, String body, String... headerLines) {
     Evidence evidence = fixture.runCall(kind, status, quote(body), headerLines);
     fixture.pageCursor = getKindName(evidence).equals("MORE_PAGES") ? evidence.getHandle() : "";
@@ -202,6 +295,7 @@ class VendorOperationsTest {
           case "slack", "github" -> timing;
           case "kubernetes" -> ", namespace: n, contract: {key_retention: 1h}";
           case "kubernetes_delete" -> ", namespace: n";
+          case "http" -> ", success: protocol, contract: {key_retention: 1h}";
           default -> "";
         };
     Path token = Files.writeString(directory.resolve("token"), "vendor-token");

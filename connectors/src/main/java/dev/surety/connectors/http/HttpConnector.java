@@ -29,6 +29,8 @@ import java.util.UUID;
 /** Surety's own wire protocol, as in docs/connectors.md. The operator states the contract. */
 public final class HttpConnector implements Connector {
   private static final String SIGNING_SECRET = "secret";
+  private static final String PREVIOUS_SECRET = "previous_secret";
+  private static final List<String> SIGNING_SECRETS = List.of(SIGNING_SECRET, PREVIOUS_SECRET);
   private static final String BEARER_TOKEN = "token";
 
   private static final Setting SUCCESS = Setting.optional(ReplyDeclarations.SUCCESS);
@@ -47,6 +49,7 @@ public final class HttpConnector implements Connector {
   public List<Setting> getSettings() {
     return List.of(
         Setting.optional(SIGNING_SECRET).asSecret(),
+        Setting.optional(PREVIOUS_SECRET).asSecret(),
         Setting.optional(BEARER_TOKEN).asSecret(),
         SUCCESS,
         THROTTLE_SCOPE);
@@ -129,10 +132,8 @@ public final class HttpConnector implements Connector {
     if (token != null) {
       request.setHeader("Authorization", "Bearer " + token);
     }
-    String secret = call.settings().get(SIGNING_SECRET);
-    if (secret != null) {
-      WebhookSignature.signRequest(request, secret, messageId, call.nowMs());
-    }
+    WebhookSignature.signRequest(
+        request, call.settings(), SIGNING_SECRETS, messageId, call.nowMs());
     return request;
   }
 
@@ -198,6 +199,10 @@ public final class HttpConnector implements Connector {
     String message = describeResponse(response);
     if (state.equals("applied") || state.equals("pending")) {
       return Evidence.unknown(message);
+    }
+    // In Standard Webhooks, a receiver disables its endpoint with this status.
+    if (status == 410 && call.settings().containsKey(SIGNING_SECRET)) {
+      return Evidence.misconfigured(message);
     }
     return (status == 408 && state.equals("absent"))
             || call.contract().notAppliedStatuses().contains(status)
