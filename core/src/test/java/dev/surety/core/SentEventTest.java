@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.surety.core.state.StreamKeys;
 import dev.surety.protocol.Cause;
+import dev.surety.protocol.Command;
 import dev.surety.protocol.EraseRequest;
 import dev.surety.protocol.Event;
 import dev.surety.protocol.ObligationRequest;
@@ -25,15 +26,15 @@ class SentEventTest extends OperatorTestBase {
 
   @Test
   void deliversMoreThanOneBatchInOrder() {
-    sendOnOrder(1_000);
+    sendOnOrder(5_000);
     appendEvents("order1");
     runWorker();
 
     assertThat(listReceived())
         .extracting(event -> event.getData().toStringUtf8())
-        .isEqualTo(IntStream.range(0, 1_000).mapToObj(String::valueOf).toList());
+        .isEqualTo(IntStream.range(0, 5_000).mapToObj(String::valueOf).toList());
     assertThat(listReceived().getFirst().getAttributesMap()).containsEntry("sourcestream", STREAM);
-    assertThat(getOutcomeKind(1_000)).isEqualTo(OutcomeKind.OUTCOME_KIND_FULFILLED);
+    assertThat(getOutcomeKind(5_000)).isEqualTo(OutcomeKind.OUTCOME_KIND_FULFILLED);
     assertThat(fixture.calls).isEmpty();
   }
 
@@ -55,6 +56,48 @@ class SentEventTest extends OperatorTestBase {
 
     fixture.uploadLog();
     assertThat(getOutcomeKind(3)).isEqualTo(OutcomeKind.OUTCOME_KIND_FULFILLED);
+  }
+
+  @Test
+  void oneUploadCarriesMegabytesOfOneLane() {
+    fixture.configure(next -> next.setArchive(ArchiveBarrierTest.BARRIER));
+    fixture.uploadLog();
+    fixture.uploadsStalled = true;
+    ByteString data = ByteString.copyFromUtf8('"' + "x".repeat(2_000) + '"');
+    code =
+        (event, output) -> {
+          for (int index = 0; event.getType().equals("order") && index < 1_000; index++) {
+            output.addObligations(createSend(TARGET, "usage", 0).setPayloadJson(data));
+          }
+        };
+    appendEvents("order1");
+    runWorker();
+    fixture.uploadLog();
+
+    assertThat(listReceived()).hasSize(1_000);
+  }
+
+  @Test
+  void anEntrySettlesABoundedNumberOfEvents() {
+    fixture.configure(next -> next.setArchive(ArchiveBarrierTest.BARRIER));
+    fixture.uploadLog();
+    fixture.uploadsStalled = true;
+    code =
+        (event, output) -> {
+          for (int index = 0; event.getType().equals("order") && index < 10_000; index++) {
+            output.addObligations(createSend(TARGET + index % 10, "usage", index));
+          }
+        };
+    appendEvents("order1");
+    runWorker();
+    fixture.uploadLog();
+    fixture.uploadLog();
+
+    assertThat(getOutcomeKind(10_000)).isEqualTo(OutcomeKind.OUTCOME_KIND_FULFILLED);
+    assertThat(fixture.entries)
+        .extracting(
+            entry -> entry.getCommandsList().stream().filter(Command::hasSettleSentEvents).count())
+        .allMatch(laneCount -> laneCount <= 3);
   }
 
   @Test

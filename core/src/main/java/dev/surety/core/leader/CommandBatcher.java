@@ -99,12 +99,20 @@ public final class CommandBatcher {
    * once, unless it throws: the term then ends, and it is called again with UNKNOWN.
    */
   public void submit(Command.Builder builder, Consumer<CommandResult> onResult) {
+    submit(builder, /* writtenBytes= */ 0, onResult);
+  }
+
+  /**
+   * @param writtenBytes a cost of applying the command that only the caller knows
+   */
+  public void submit(Command.Builder builder, long writtenBytes, Consumer<CommandResult> onResult) {
     if (closed) {
       onResult.accept(CommandResult.UNKNOWN);
       return;
     }
     Command command = normalizeText(builder.build());
-    long costBytes = command.getSerializedSize() + estimateWrittenBytes.applyAsLong(command);
+    long costBytes =
+        command.getSerializedSize() + writtenBytes + estimateWrittenBytes.applyAsLong(command);
     long heapBytes = estimateBudgetedBytes(command);
     queue.addSubmission(
         new Submission(command, costBytes, heapBytes, onResult), clock.getMonotonicNs());

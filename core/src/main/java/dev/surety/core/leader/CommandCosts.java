@@ -9,6 +9,7 @@ import dev.surety.protocol.EncodedStateEntries;
 import dev.surety.protocol.EventOutput;
 import dev.surety.protocol.InputValidator;
 import dev.surety.protocol.OperatorRequest;
+import dev.surety.protocol.PartitionRequest;
 import dev.surety.protocol.StreamRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,8 @@ public final class CommandCosts {
 
   /** An event can update the checkpoint of each processor. */
   private static final long CHECKPOINT_BYTES = 16;
+
+  private static final long OUTCOME_BYTES = 256;
 
   private CommandCosts() {}
 
@@ -45,6 +48,14 @@ public final class CommandCosts {
       }
       default -> 0;
     };
+  }
+
+  /** Settling a batch of sent events rewrites each one's obligation, and appends its outcome. */
+  public static long estimateSettlementBytes(PartitionRequest batch) {
+    long nameBytes =
+        batch.getAppend().getSent().getSourceStream().length() + batch.getStream().length();
+    return batch.getSerializedSize()
+        + batch.getAppend().getEventsCount() * (KEYS_PER_OUTPUT * nameBytes + OUTCOME_BYTES);
   }
 
   /** Returns -1 for a request that is not about an obligation. */

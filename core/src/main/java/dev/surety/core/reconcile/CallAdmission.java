@@ -100,6 +100,23 @@ final class CallAdmission {
     return record;
   }
 
+  /**
+   * Adds a further payload to an admitted call, if the budget that large calls may use has room.
+   */
+  boolean tryExtendCall(Permit permit, int payloadBytes) {
+    var admitted = (AdmittedPermit) permit;
+    long costBytes = (long) BYTES_PER_PAYLOAD_BYTE * payloadBytes;
+    readBytes += payloadBytes;
+    if (!isWithinShare(admitted.lane, costBytes)
+        || !admitted.reservation.tryReserve(
+            budget, costBytes, budget.getLimit() / HEADROOM_DIVISOR)) {
+      return false;
+    }
+    streamShares.addAmount(admitted.lane.id.stream(), costBytes);
+    admitted.costBytes += costBytes;
+    return true;
+  }
+
   /** Returns the total size of the payloads that were read to admit calls. */
   long getReadBytes() {
     return readBytes;

@@ -2,6 +2,7 @@ package dev.surety.core.reconcile;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.surety.core.leader.CommandCosts;
 import dev.surety.core.leader.LeaderContext;
 import dev.surety.core.port.Permit;
 import dev.surety.core.restore.RestorePolicy;
@@ -29,10 +30,16 @@ import dev.surety.protocol.SettleSentEvents;
  * the append. So a restore loses neither half while it keeps the other's consequences.
  */
 final class EventSender {
-  private static final int MAX_BATCH_COUNT = 256;
+  private static final int MAX_BATCH_COUNT = 2_048;
 
-  /** Of the events after the first. The memory that every call reserves covers them. */
-  private static final int MAX_FURTHER_BYTES = 64 << 10;
+  /** Of the events after the first. With an archive, a lane sends one batch for each upload. */
+  private static final int MAX_FURTHER_BYTES = 4 << 20;
+
+  /** The memory that every call reserves covers these. They are the limit after a failure. */
+  private static final int RESERVED_FURTHER_BYTES = 64 << 10;
+
+  /** An event's id, attributes and origin, beside its request and the name of its stream. */
+  private static final int EVENT_OVERHEAD_BYTES = 256;
 
   private static final long MIN_BACKOFF_MS = 25;
   private static final long MAX_BACKOFF_MS = 2_000;
@@ -86,8 +93,9 @@ final class EventSender {
     PartitionRequest request =
         PartitionRequest.newBuilder()
             .setStream(lane.id.target())
-            .setAppend(createBatch(keys, offset, head, memory))
+            .setAppend(createBatch(lane, keys, offset, head, memory))
             .build();
+    long settlementBytes = CommandCosts.estimateSettlementBytes(request);
     lane.pendingCount++;
     context
         .ports()
@@ -97,13 +105,13 @@ final class EventSender {
             response -> {
               memory.cancel();
               if (!lane.isRemoved) {
-                handleResponse(lane, offset, head, response);
+                handleResponse(lane, offset, head, response, settlementBytes);
               }
             });
   }
 
   private AppendRequest createBatch(
-      StreamKeys keys, long headOffset, OpenObligation head, Permit memory) {
+      Lane lane, StreamKeys keys, long headOffset, OpenObligation head, Permit memory) {
     AppendRequest.Builder request = AppendRequest.newBuilder();
     request
         .getSentBuilder()
@@ -114,6 +122,7 @@ final class EventSender {
         lanes.admission.loadRecord(memory, keys, headOffset).getObligationRecorded();
     addEvent(request, headOffset, head, first);
     int furtherBytes = 0;
+    int maxBytes = lane.deliveryFailureCount == 0 ? MAX_FURTHER_BYTES : RESERVED_FURTHER_BYTES;
     OpenObligation last = head;
     while (!head.getWithheld()
         && last.hasNextOffset()
@@ -124,8 +133,12 @@ final class EventSender {
         break;
       }
       ObligationRecorded next = state.log.getRecord(keys, offset).getObligationRecorded();
-      furtherBytes += next.getRequest().getSerializedSize();
-      if (furtherBytes > MAX_FURTHER_BYTES) {
+      int eventBytes =
+          next.getRequest().getSerializedSize() + keys.getStream().length() + EVENT_OVERHEAD_BYTES;
+      furtherBytes += eventBytes;
+      if (furtherBytes > maxBytes
+          || (furtherBytes > RESERVED_FURTHER_BYTES
+              && !lanes.admission.tryExtendCall(memory, eventBytes))) {
         break;
       }
       addEvent(request, offset, last, next);
@@ -152,7 +165,11 @@ final class EventSender {
   }
 
   private void handleResponse(
-      Lane lane, long offset, OpenObligation head, PartitionResponse response) {
+      Lane lane,
+      long offset,
+      OpenObligation head,
+      PartitionResponse response,
+      long settlementBytes) {
     if (!response.hasAppend()
         && response.getError().getCode() != ErrorCode.ERROR_CODE_UNDELIVERABLE) {
       long backoffMs =
@@ -183,6 +200,6 @@ final class EventSender {
                   response.hasAppend() ? response.getAppend().getOffsetsList().getLast() : offset)
               .setRefusal(response.getError().getMessage()));
     }
-    context.batcher().submit(command, result -> lanes.finishOperation(lane));
+    context.batcher().submit(command, settlementBytes, result -> lanes.finishOperation(lane));
   }
 }
