@@ -28,3 +28,28 @@ So the chain's id travels with the event, and each stream counts that chain as i
 
 ## The simulation
 Seeds from 70,000,000 in each range run a processor that passes events on for two hops, with a random part in their data, and causes an effect for each. The first run had three of 100 archive seeds that never settled. The cause was the workload: another simulated processor put one obligation for each of those effects into a single lane, whose provider takes minutes for each.
+
+## On real processes
+A model tester that did not write the code ran `repro/pooled__sent_events_rollouts_trims_and_erasures_under_faults.py`: kills, pauses, a wiped node and two restores, beside rollouts, erasures and a deduplication period of 1 s in the targets. It checks by payload.
+No sent event was repeated, lost or reordered, and no outcome was false.
+
+One combination that it lacks did fail. A producer used an id again after its deduplication period, so the new event's obligations had the old keys. Its sent event was declined as a conflict, and a provider answered `fulfilled` from its old record. Keys now include an id generation.
+
+A wrong guess: lanes whose target has no quorum would hold the memory of calls, and delay other effects. They do not, because the router refuses such a request at once. With 6,000 senders and 18% of the targets unavailable, other effects took a median of 0.02 s, and other sent events 0.05 s (`repro/pooled__unavailable_target_delays_other_effects.py`).
+
+## Speed
+`journal/experiments/time_sent_events.py`, on three nodes with four cores each and a directory as the archive. The machine was shared, with a load of 60 to 110 on 32 cores. The figures are events a second, and include the senders' processing.
+
+| Case | Archive, 256 events or 64 KiB a batch | Archive, 2,048 events or 4 MiB | No archive, larger batches, one run |
+|---|---|---|---|
+| One pair | 2,487, 2,406, 2,528 | 8,052, 10,061, 6,304 | 11,640 |
+| One pair, 2 KiB | 304, 304, 306 | 3,729, 4,097, 3,649 | 7,465 |
+| One pair, 1 MiB | 9, 9, 10 | 22, 26, 25 | 39 |
+| 10,000 streams into one, one event each | 4,236, 6,045, 10,105 | 6,021, 8,115, 7,721 | 13,189 |
+| 400 streams into one, 250 events each | 21,011, 30,395, 52,100 | 25,039, 44,459, 26,964 | 37,837 |
+
+The two builds ran alternately, and the second also has a few unrelated commits. A lane sends one batch for each upload, which is ten a second, so the batch's size was the whole limit of one pair. The last two rows do not depend on it, and differ by less than their noise.
+
+- A batch above 64 KiB reserves memory as it grows, and ends when there is none. After a failure it stays at 64 KiB, so that an outage does not read megabytes for each retry.
+- The command that settles a batch has a few bytes, so one log entry could have settled 2,048 batches. Its cost now counts against the entry's size.
+- Several batches of one lane in flight would remove the wait for the upload. That needs the target to refuse a gap, and was not built.
