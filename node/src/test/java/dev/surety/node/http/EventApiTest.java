@@ -202,7 +202,7 @@ class EventApiTest extends NodeTestBase {
     assertThat(api.get("/v1/streams/pages/events?from=-1").json().findValuesAsText("offset"))
         .containsExactly("4");
     assertThat(api.get("/v1/streams/never/events").body())
-        .isEqualTo("{\"records\":[],\"next_offset\":0,\"end_offset\":0}");
+        .isEqualTo("{\"records\":[],\"next_offset\":0,\"first_offset\":0,\"end_offset\":0}");
     assertThat(api.get("/v1/streams/pages/events?limit=10001").problem(400).get("limit").asInt())
         .isEqualTo(10_000);
     api.get("/v1/streams/pages/events?from=x").problem(400);

@@ -247,7 +247,9 @@ class OperatorApiTest extends NodeTestBase {
   void keepsStreamNamesOutOfMetrics() throws Exception {
     api.append("private-name", createEvent("a", "1")).json();
     api.get("/private-name").problem(404);
-    assertThat(api.get("/metrics").body())
+    // Only these series have streams, and whether this one is among the heaviest depends on other
+    // tests.
+    assertThat(api.get("/metrics").body().replaceAll("(?m)^surety_top_stream_.*$", ""))
         .contains(
             "surety_http_requests_seconds_count{method=\"POST\",route=\"/v1/streams/{stream}/events\",status=\"200\"}")
         .doesNotContain("private-name");
