@@ -1,0 +1,85 @@
+"""The client against scripted servers."""
+
+import asyncio
+import contextlib
+from datetime import timedelta
+
+import google_crc32c
+import pytest
+from aiohttp import web
+from aiohttp.test_utils import RawTestServer
+
+from surety.client import NewEvent, SuretyClient, SuretyError
+
+EVENT = NewEvent(id="1", type="note")
+
+
+@contextlib.asynccontextmanager
+async def connect_client(handle_request, **options):
+    async with RawTestServer(handle_request) as server, SuretyClient([str(server.make_url(""))], **options) as client:
+        yield client
+
+
+def create_problem(status):
+    return web.json_response({"detail": "refused"}, status=status, content_type="application/problem+json")
+
+
+async def test_concurrent_appends_share_a_request_that_has_a_checksum_and_is_repeated_unchanged():
+    bodies = []
+
+    async def handle_request(request):
+        bodies.append(await request.read())
+        assert int(request.headers["Surety-Checksum"], 16) == google_crc32c.value(b"/v1/appends" + bodies[-1])
+        results = [{"status": 200, "offsets": [5, 6, 7]}]
+        return create_problem(503) if len(bodies) == 1 else web.json_response({"results": results})
+
+    async with connect_client(handle_request, token="token") as client:
+        assert await asyncio.gather(*(client.append("stream", EVENT) for _ in range(3))) == [5, 6, 7]
+    assert bodies == [bodies[0]] * 2
+
+
+async def test_a_failure_also_fails_the_later_appends_of_its_stream():
+    is_received, is_released = asyncio.Event(), asyncio.Event()
+
+    async def handle_request(request):
+        is_received.set()
+        await is_released.wait()
+        return web.Response(status=404, text="a proxy's page")
+
+    async with connect_client(handle_request, token="token", retry_timeout=timedelta(0)) as client:
+        first = asyncio.create_task(client.append("stream", EVENT))
+        await is_received.wait()
+        second = asyncio.create_task(client.append("stream", EVENT))
+        is_released.set()
+        errors = await asyncio.gather(first, second, return_exceptions=True)
+    assert [(error.status, error.may_have_taken_effect) for error in errors] == [(404, True), (404, False)]
+
+
+async def test_a_refused_token_is_read_again(tmp_path):
+    token_file = tmp_path / "token"
+    token_file.write_text("old\n")
+
+    async def handle_request(request):
+        is_valid = request.headers["Authorization"] == "Bearer new"
+        return web.json_response({"state": "open"}) if is_valid else create_problem(401)
+
+    async with connect_client(handle_request, token_file=token_file) as client:
+        with pytest.raises(SuretyError, match="refused"):
+            await client.get_obligation("id")
+        token_file.write_text("new\n")
+        assert await client.get_obligation("id") == {"state": "open"}
+
+
+async def test_a_tail_discards_a_truncated_event_and_resumes_after_the_last_whole_one():
+    def format_message(offset):
+        record = '{"offset":%d,"committed_at":"2030-01-01T00:00:00Z","event":{"id":"a","type":"note"}}'
+        return f"id: {offset}-x\ndata: {record % offset}\n\n"
+
+    async def handle_request(request):
+        bodies = {None: ":\n\n" + format_message(0) + format_message(1)[:-1], "0-x": format_message(1)}
+        return web.Response(text=bodies[request.headers.get("Last-Event-ID")])
+
+    async with connect_client(handle_request, token="token") as client:
+        tail = client.tail("stream")
+        assert [(await anext(tail)).offset for _ in range(2)] == [0, 1]
+        await tail.aclose()

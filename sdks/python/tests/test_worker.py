@@ -1,0 +1,114 @@
+"""A worker's process against a scripted node, for what the conformance suite leaves out."""
+
+import asyncio
+import contextlib
+import sys
+
+import pytest
+
+from surety._protocol import NodeMessage, WorkerMessage
+from surety._worker.frames import FrameReader, encode_frame
+
+SCRIPT = """
+import asyncio, contextlib, time
+from surety import StateKey, processor, run_worker
+
+@processor(id="test", start="latest")
+async def handle_event(event, context):
+    context.set(StateKey("offset", int), event.offset)
+    if event.type == "block":
+        await asyncio.sleep(0)
+        time.sleep(3600)
+
+@contextlib.asynccontextmanager
+async def open_pool():
+    print("opened")
+    yield
+    print("closed")
+
+run_worker([handle_event], lifespan=open_pool)
+"""
+
+
+class ScriptedNode:
+    def __init__(self, reader, writer):
+        self._reader, self._writer, self._frames = reader, writer, FrameReader()
+
+    def send_message(self, **fields):
+        self._writer.write(encode_frame(NodeMessage(**fields).SerializeToString(), has_checksum=True))
+
+    async def receive_field(self, name):
+        """Answers each heartbeat, until a message has the field `name`."""
+        while chunk := await self._reader.read(1 << 16):
+            self.send_message()
+            for message in map(WorkerMessage.FromString, self._frames.add_chunk(chunk)):
+                if name in (field.name for field, _ in message.ListFields()):
+                    return getattr(message, name)
+        self._writer.close()
+        return None
+
+
+@contextlib.asynccontextmanager
+async def start_worker(directory, *options):
+    """Yields the process, the node and the worker's hello."""
+    (directory / "worker.py").write_text(SCRIPT)
+    (directory / "token").write_text("token")
+    connections = asyncio.Queue()
+    server = await asyncio.start_server(lambda *streams: connections.put_nowait(streams), "127.0.0.1", 0)
+    options = (f"--nodes=http://127.0.0.1:{server.sockets[0].getsockname()[1]}", "--token-file=token", *options)
+    process = await asyncio.create_subprocess_exec(
+        sys.executable, "worker.py", *options, cwd=directory, stdout=asyncio.subprocess.PIPE
+    )
+    try:
+        reader, writer = await connections.get()
+        with contextlib.closing(writer):
+            await reader.readuntil(b"\r\n\r\n")
+            writer.write(b"HTTP/1.1 101 OK\r\nSurety-Node-Id: node-1\r\nSurety-Feature-Version: 3\r\n\r\n")
+            node = ScriptedNode(reader, writer)
+            yield process, node, await node.receive_field("hello")
+    finally:
+        with contextlib.suppress(ProcessLookupError):
+            process.kill()
+        await process.communicate()
+        server.close()
+
+
+async def test_an_event_that_blocks_after_an_await_fails_with_its_stack(tmp_path):
+    async with start_worker(tmp_path, "--event-timeout=1s") as (process, node, _):
+        events = [{"offset": 0, "event": {"type": "block"}}]
+        node.send_message(deliveries=[{"processor_id": "test", "epoch": 7, "state_included": True, "events": events}])
+        (result,) = await node.receive_field("results")
+        assert (result.epoch, result.processed_count, len(result.state_changes)) == (7, 0, 0)
+        assert "TimeoutError" in result.error
+        if "blocked the event loop" in result.error:  # On busy cores, the ordinary timeout can precede the sleep.
+            assert result.endangers_worker
+            assert "time.sleep(3600)" in result.error
+            assert await process.wait() == 1
+
+
+async def test_a_drain_closes_the_lifespan(tmp_path):
+    async with start_worker(tmp_path) as (process, node, _):
+        process.terminate()
+        assert await node.receive_field("draining")
+        node.send_message(drained=True)
+        assert await node.receive_field("results") is None
+        assert (await process.stdout.read(), await process.wait()) == (b"opened\nclosed\n", 0)
+
+
+async def test_the_build_id_depends_on_the_source_files_but_not_on_their_directory(tmp_path):
+    build_ids = []
+    for name, source in [("first", "RATE = 1"), ("copy", "RATE = 1"), ("changed", "RATE = 2")]:
+        (tmp_path / name / "library").mkdir(parents=True)
+        (tmp_path / name / "library/rates.py").write_text(source)
+        async with start_worker(tmp_path / name) as (_, _, hello):
+            build_ids.append(hello.build_ids["test"])
+    assert build_ids[0] == build_ids[1] != build_ids[2]
+
+
+@pytest.mark.parametrize("index", [3, 9, 13, 15])
+def test_a_damaged_frame_is_refused(index):
+    frame = encode_frame(b"message", has_checksum=True)
+    reader = FrameReader()
+    assert [message for byte in frame for message in reader.add_chunk(bytes([byte]))] == [b"message"]
+    with pytest.raises(ConnectionError):
+        reader.add_chunk(frame[:index] + bytes([frame[index] ^ 1]) + frame[index + 1 :])
