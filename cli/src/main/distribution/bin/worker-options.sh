@@ -12,11 +12,10 @@ for library in surety-worker surety-sdk surety-protocol protobuf-java jackson-co
   class_path+=${class_path:+:}$surety_home/lib/$library.jar
 done
 main_class=dev.surety.worker.WorkerMain
-select_heap 67 1g
 options+=(
   # An event that exhausts the heap fails by itself.
   -XX:-ExitOnOutOfMemoryError
-  -XX:+UseSerialGC "${heap_options[@]}" -Xmn64m
+  -XX:+UseSerialGC -XX:MaxRAMPercentage=67 -XX:ErgoHeapSizeLimit=1g -Xmn64m
 )
 # A new heap otherwise takes a page fault for every 4 KiB.
 [[ $OSTYPE != linux* ]] || options+=(-XX:+UseTransparentHugePages)
