@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The outcome feed of a partition that trims the streams with one prefix. */
 class TrimmedFeedTest extends RetentionTestBase {
@@ -71,6 +72,19 @@ class TrimmedFeedTest extends RetentionTestBase {
         .containsExactly("kept0");
     assertThat(listStreams(createRequest().setSinceMs(keptMs).setStreamPrefix("kept")))
         .containsExactly("kept0");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The outcome log is deleted only from its start",
+      withExceptions = AssertionError.class)
+  void deletesTheChunksAfterARemainingObligation() {
+    settleObligations("kept", 1);
+    settleObligations("log-", 4 * OutcomeLog.CHUNK_SIZE);
+    passRetention();
+    fixture.advanceTime(Duration.ofSeconds(2));
+
+    assertThat(countKeys(Table.OUTCOMES)).isEqualTo(2);
   }
 
   private void settleObligations(String prefix, int count) {
