@@ -53,7 +53,7 @@ public final class CommandCosts {
   /** Settling a batch of sent events rewrites each one's obligation, and appends its outcome. */
   public static long estimateSettlementBytes(PartitionRequest batch) {
     long nameBytes =
-        batch.getAppend().getSent().getSourceStream().length() + batch.getStream().length();
+        (long) batch.getAppend().getSent().getSourceStream().length() + batch.getStream().length();
     return batch.getSerializedSize()
         + batch.getAppend().getEventsCount() * (KEYS_PER_OUTPUT * nameBytes + OUTCOME_BYTES);
   }
