@@ -60,7 +60,7 @@ async function readOffsets(page: Page): Promise<number[]> {
   return (await getPanel(page, 'Timeline').locator('td:first-child').allTextContents()).map(Number);
 }
 
-async function createToken(name: string, scopes: string[], streamPrefix: string): Promise<string> {
+async function createToken(name: string, scopes: string[], streamPrefix?: string): Promise<string> {
   const response = await fixture.post('/v1/tokens', JSON.stringify({ name, scopes, stream_prefix: streamPrefix }));
   return (JSON.parse(response) as { token: string }).token;
 }
@@ -606,3 +606,152 @@ test("a stream's timers are listed as text, with the count of those that an impo
     await panel.getByText('2 not set by an import').waitFor();
   });
 });
+
+test('a mistyped filter is reported beside its form, which keeps the text', () =>
+  usePage(async (page) => {
+    await appendRecords('filtered', 0, 2);
+    for (const [hash, field, text, error] of [
+      ['outcomes', 'since', 'yesterdy', /^since: /],
+      ['outcomes', 'outcome', 'fulfiled', /^outcome: /],
+      ['outcomes', 'provider', 'paymnts', /^provider: /],
+      ['outcomes', 'processor', 'chrge', /^processor: /],
+      ['outcomes', 'prefix', 'absent', /^prefix: no stream starts with "absent"/],
+      ['obligations', 'stream', 'filterd', /^stream: no stream is named "filterd"/],
+      ['obligations', 'stream', '..', /Use the CLI/],
+      ['streams', 'prefix', 'absent', /^prefix: no stream/],
+      ['usage', 'prefix', 'absent', /^prefix: no stream/],
+      ['accounts?provider=chat', 'prefix', 'absent', /^prefix: no account/],
+      ['stream?name=filtered', 'offset', '1x', /^offset: expected 0 to 1, actual "1x"/],
+    ] as const) {
+      await openPage(page, hash);
+      const input = page.locator('main').getByLabel(field, { exact: true });
+      await input.fill(text);
+      await input.press('Enter');
+      const panel = page.locator('section', { has: page.locator('form') });
+      await panel.getByRole('alert').getByText(error).waitFor();
+      assert.equal(await input.inputValue(), text);
+      assert.equal(await panel.getByText('None.').count(), 0);
+    }
+    await page.getByLabel('offset').fill('1');
+    await page.keyboard.press('Enter');
+    await page.getByText('Offsets 1 to 1').waitFor();
+    assert.equal(await page.getByRole('alert').count(), 0);
+  }));
+
+/** Returns once the previous page is gone, and the one at `hash` is shown. */
+async function openPage(page: Page, hash: string): Promise<void> {
+  await page.evaluate(`new Promise((resolve) => {
+    addEventListener('hashchange', () => resolve(null), { once: true });
+    location.hash = ${JSON.stringify(`#/${hash}`)};
+  })`);
+  await page.locator('main section').first().waitFor();
+}
+
+test('a pending action shows its progress, and its result after its dialog is closed', () =>
+  usePage(async (page) => {
+    const pendingRoute = new Promise<Route>((resolve) => void page.route('**/chat/pause?*', resolve));
+    await getPanel(page, 'chat').getByRole('button', { name: 'Pause' }).click();
+    await page.getByRole('button', { name: 'Confirm' }).click();
+    const route = await pendingRoute;
+    assert.ok(await page.getByRole('button', { name: 'Sending' }).isDisabled());
+    await page.getByRole('dialog').getByText('Closing this dialog does not cancel the action').waitFor();
+    await page.getByRole('button', { name: 'Close' }).click();
+    await openPage(page, 'streams');
+    await page.getByText('Pause is waiting for the cluster. Calls to chat stop').waitFor();
+    await route.fulfill({ body: '{}' });
+    await page.getByText('Pause has taken effect. Calls to chat stop').waitFor();
+    await page.getByRole('button', { name: 'OK' }).click();
+    assert.equal(await page.locator('#actions').innerText(), '');
+  }));
+
+test('a token is offered only the actions and pages that it may use', async () => {
+  await appendEvent('viewed', 'charge.requested', '{"target":"viewed","amount_cents":100,"currency":"usd"}');
+  await appendEvent('viewed/parked', 'charge.requested', '{"target":"customer","currency":"usd"}');
+  await usePage(
+    async (page) => {
+      const actions = page.locator('main button:not(form button)');
+      for (const [hash, text] of [
+        ['stream?name=viewed/parked', 'behind: parked'],
+        ['attention', 'viewed/parked'],
+        ['stream?name=viewed', 'payments → viewed'],
+        ['obligation?id=dmlld2Vk.1', 'It waits for proof'],
+        ['', 'Backlog'],
+      ] as const) {
+        await openPage(page, hash);
+        await page.getByText(text).first().waitFor();
+        assert.equal(await actions.count(), 0, hash);
+      }
+      await page.getByText('read-only').waitFor();
+    },
+    await createToken('viewer', ['read']),
+  );
+  await usePage(
+    async (page) => {
+      await page.getByRole('button', { name: 'Skip' }).waitFor();
+      assert.equal(await page.getByRole('link', { name: /^(Storage|Erasures)$/ }).count(), 0);
+      assert.ok(await page.getByText('read-only').isHidden());
+    },
+    await createToken('viewed-admin', ['admin'], 'viewed/'),
+  );
+});
+
+test('errors and data stay readable beside long names, on a phone and on a desktop', async () => {
+  const stream = 'w'.repeat(130);
+  await appendEvent(stream, 't'.repeat(130), JSON.stringify({ text: 'data '.repeat(40) }));
+  await fixture.post(`/v1/streams/${stream}/events`, '{"id":"2","type":"charge.requested","data":{}}');
+  await usePage(async (page) => {
+    await openStream(page, stream);
+    await page.getByText('behind: parked').waitFor();
+    const hashes = ['attention', `stream?name=${stream}`, 'streams', 'obligations', 'outcomes', 'usage', 'storage', ''];
+    for (const hash of hashes) {
+      await openPage(page, hash);
+      for (const width of [375, 1280]) {
+        await page.setViewportSize({ width, height: 800 });
+        const overflowing = await page
+          .locator('html, .panel')
+          .evaluateAll((all) =>
+            all.filter((each) => each.scrollWidth > each.clientWidth + 1).map((each) => each.textContent),
+          );
+        assert.deepEqual(overflowing, [], `#/${hash} at ${width} px`);
+        const cellWidths = await page.locator('td:has(pre)').evaluateAll((all) => all.map((each) => each.clientWidth));
+        assert.ok(
+          cellWidths.every((cellWidth) => cellWidth >= 280),
+          `#/${hash} at ${width} px: ${cellWidths}`,
+        );
+      }
+    }
+  });
+});
+
+test('the overview shows the built-in provider while it has open obligations', () =>
+  usePage(async (page) => {
+    await getPanel(page, 'chat').waitFor();
+    assert.equal(await getPanel(page, 'surety.streams').count(), 0);
+    await rewriteResponse(page, '/v1/providers', (body) => {
+      const listing = JSON.parse(body) as { sent_events: object };
+      return JSON.stringify({ ...listing, providers: [], sent_events: { ...listing.sent_events, open_count: 7 } });
+    });
+    const link = getPanel(page, 'surety.streams').getByRole('link', { name: '7' });
+    await link.waitFor();
+    assert.match(await page.locator('.tiles').innerText(), /Open obligations\s+(at least )?7/);
+    await link.click();
+    await page.getByText('None.').waitFor();
+  }));
+
+test('a stream that is behind shows the reason, in the console and the CLI', () =>
+  usePage(async (page) => {
+    const processors = getPanel(page, 'Processors');
+    await processors.getByText('chat', { exact: true }).waitFor();
+    await fixture.post('/v1/processors/chat/pause', '');
+    await appendEvent('waiting', 'message.requested', '{"target":"waiting","text":"hello"}');
+    await openStream(page, 'waiting');
+    await processors.getByRole('row', { name: /^chat .*1 behind: paused.*processors resume/ }).waitFor();
+    await fixture.runWithoutWorker(async () => {
+      await fixture.post('/v1/processors/chat/resume', '');
+      await processors.getByRole('row', { name: /^chat .*1 behind: no worker/ }).waitFor();
+      const status = await fixture.runCommand('processors', 'status', 'waiting');
+      assert.match(status, /^chat +0 +1 +no_worker /m);
+      assert.match(status, /^chat: No worker/m);
+    });
+    await processors.getByRole('row', { name: /^chat .*up to date/ }).waitFor();
+  }));

@@ -1,6 +1,6 @@
 // A real node and worker from the distribution, with a scripted provider and the vendor mocks.
 
-import { type ChildProcess, spawn } from 'node:child_process';
+import { type ChildProcess, execFile, spawn } from 'node:child_process';
 import { once } from 'node:events';
 import { existsSync, mkdtempSync, rmSync, writeFileSync } from 'node:fs';
 import { createServer, type Server } from 'node:http';
@@ -8,6 +8,7 @@ import type { AddressInfo } from 'node:net';
 import { tmpdir } from 'node:os';
 import { delimiter, join } from 'node:path';
 import { setTimeout as sleep } from 'node:timers/promises';
+import { promisify } from 'node:util';
 import { type Browser, chromium, firefox } from 'playwright-core';
 import {
   startVendorMocks,
@@ -24,6 +25,10 @@ export interface Fixture {
   url: string;
   mocks: VendorMocks;
   signalNode(signal: NodeJS.Signals): void;
+  /** Kills the worker, runs `steps`, and starts another worker. */
+  runWithoutWorker(steps: () => Promise<void>): Promise<void>;
+  /** Returns the standard output of an operator's command. */
+  runCommand(...command: string[]): Promise<string>;
   post(path: string, body: string): Promise<string>;
   stop(): Promise<void>;
 }
@@ -65,21 +70,30 @@ export async function startFixture(): Promise<Fixture> {
   writeFileSync(configFile, JSON.stringify({ providers: Object.fromEntries([...definitions, ...vendors]) }));
   writeFileSync(tokenFile, TOKEN);
   const url = `http://${address}`;
-  const processes = [
-    [
-      'node',
-      '--id=node-1',
-      `--data=${directory}/data`,
-      `--listen=${address}`,
-      `--config=${configFile}`,
-      '--partitions=2',
-    ],
-    ['worker', `--nodes=${url}`, `--processors=${SURETY_HOME}/examples/surety-examples.jar`],
-  ].map((command) =>
-    spawn(join(SURETY_HOME, 'bin/surety'), [...command, `--token-file=${tokenFile}`], { stdio: 'ignore' }),
+  const executable = join(SURETY_HOME, 'bin/surety');
+  const startProcess = (...command: string[]) =>
+    spawn(executable, [...command, `--token-file=${tokenFile}`], { stdio: 'ignore' });
+  const startWorker = () =>
+    startProcess('worker', `--nodes=${url}`, `--processors=${SURETY_HOME}/examples/surety-examples.jar`);
+  const node = startProcess(
+    'node',
+    '--id=node-1',
+    `--data=${directory}/data`,
+    `--listen=${address}`,
+    `--config=${configFile}`,
+    '--partitions=2',
   );
+  let worker = startWorker();
+  const runWithoutWorker = async (steps: () => Promise<void>) => {
+    await killProcess(worker);
+    await steps().finally(() => {
+      worker = startWorker();
+    });
+  };
+  const runCommand = async (...command: string[]) =>
+    (await promisify(execFile)(executable, [...command, `--nodes=${url}`, `--token-file=${tokenFile}`])).stdout;
   const stop = async () => {
-    await Promise.all(processes.map(killProcess));
+    await Promise.all([node, worker].map(killProcess));
     await mocks.stop();
     provider.close();
     rmSync(directory, { recursive: true });
@@ -96,7 +110,7 @@ export async function startFixture(): Promise<Fixture> {
     }
     return response.text();
   };
-  return { url, mocks, signalNode: (signal) => processes[0]?.kill(signal), post, stop };
+  return { url, mocks, signalNode: (signal) => node.kill(signal), runWithoutWorker, runCommand, post, stop };
 }
 
 /** Starts Firefox if SURETY_BROWSER_ENGINE says so, and otherwise Chromium. */

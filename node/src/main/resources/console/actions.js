@@ -1,12 +1,15 @@
 // An operator's actions. Each is confirmed in a dialog that says what it does.
 
-import { AmbiguousError, createPath, postJson } from './api.js';
+import { AmbiguousError, createPath, postJson, SENT_EVENT_PROVIDER } from './api.js';
 import { createButton, createElement, createSentence, formatError, setKey } from './dom.js';
+import { hasAdminScope } from './token.js';
 
 /** @import { Failure, Obligation, Provider } from "./types.js" */
 
 /** Dispatched on the window after an action has changed the cluster. */
 export const CHANGE_EVENT = 'surety-change';
+
+const PENDING_TEXT = 'Waiting for the cluster. Closing this dialog does not cancel the action.';
 
 /** @type {Record<string, object>} */
 const FINDINGS = {
@@ -62,7 +65,7 @@ export function createObligationActions(obligation) {
     const detail = `It leaves the list of what needs attention. ${result}`;
     buttons.push(createDecision('Dismiss', 'dismiss', detail));
   }
-  if (open && obligation.withdrawn === null) {
+  if (open && obligation.withdrawn === null && provider !== SENT_EVENT_PROVIDER) {
     buttons.push(createDecision('Cancel obligation', 'cancel', 'It expires unless it has already taken effect.'));
   }
   if (
@@ -139,12 +142,14 @@ export function createPauseAction({ name, paused }) {
  */
 
 /**
+ * Returns null for a token that may not take actions.
  * @param {string} label
  * @param {HTMLElement} detail
  * @param {string[]} segments
  * @param {ActionOptions} options
  */
 function createAction(label, detail, segments, options = {}) {
+  if (!hasAdminScope()) return null;
   const button = createButton(label, () => {
     openDialog(label, detail, segments, options);
   });
@@ -162,7 +167,7 @@ function openDialog(label, detail, segments, { body = {}, findings, recorded = t
   const comment = createElement('input');
   const choices = ['', ...Object.keys(findings ?? {})].map((text) => new Option(text, text));
   const finding = Object.assign(createElement('select', '', ...choices), { required: true });
-  const error = createElement('p', 'bad');
+  const status = Object.assign(createElement('p'), { role: 'status' });
   const submit = createElement('button', 'primary', 'Confirm');
   const dismiss = createButton('Close', () => {
     dialog.close();
@@ -174,19 +179,35 @@ function openDialog(label, detail, segments, { body = {}, findings, recorded = t
     createElement('p', '', detail),
     findings ? createElement('label', '', 'Finding', finding) : null,
     recorded ? createElement('label', '', 'Comment, recorded in the stream', comment) : null,
-    error,
+    status,
     createElement('div', 'row', submit, dismiss),
   );
   const dialog = createElement('dialog', '', form);
   form.onsubmit = async (event) => {
     event.preventDefault();
     submit.disabled = true;
+    submit.textContent = 'Sending…';
+    status.replaceChildren(createElement('span', 'warning', PENDING_TEXT));
+    const banner = showActionBanner(label, detail);
     try {
       await postJson(createPath(segments), { ...body, ...findings?.[finding.value], comment: comment.value });
+      if (dialog.open) {
+        banner.remove();
+      } else {
+        banner.firstChild?.replaceWith(createElement('strong', 'good', `${label} has taken effect. `));
+        banner.append(
+          ' ',
+          createButton('OK', () => {
+            banner.remove();
+          }),
+        );
+      }
       dialog.close();
       dispatchEvent(new Event(CHANGE_EVENT));
     } catch (failure) {
-      error.replaceChildren(createElement('span', '', formatError(failure)));
+      banner.remove();
+      status.replaceChildren(createElement('span', 'bad', formatError(failure)));
+      submit.textContent = 'Confirm';
       submit.disabled = failure instanceof AmbiguousError;
       if (!dialog.open) {
         showDialog(dialog);
@@ -200,6 +221,18 @@ function openDialog(label, detail, segments, { body = {}, findings, recorded = t
     }
   };
   showDialog(dialog);
+}
+
+/**
+ * Keeps an action in view after its dialog is closed, or the page has changed.
+ * @param {string} label
+ * @param {HTMLElement} detail
+ */
+function showActionBanner(label, detail) {
+  const state = createElement('strong', 'warning', `${label} is waiting for the cluster. `);
+  const banner = createElement('p', '', state, detail.cloneNode(true));
+  document.getElementById('actions')?.append(banner);
+  return banner;
 }
 
 /** @param {HTMLDialogElement} dialog */

@@ -3,6 +3,9 @@
 const TOKEN_KEY = 'surety-token';
 const REQUEST_TIMEOUT_MS = 15_000;
 
+/** The built-in provider of the events that one stream sends to another. */
+export const SENT_EVENT_PROVIDER = 'surety.streams';
+
 /** Matches a JSON string. */
 export const STRING_PATTERN = String.raw`"[^"\\]*(?:\\.[^"\\]*)*"`;
 
@@ -20,12 +23,15 @@ export class ApiError extends Error {
   }
 }
 
+/** The console has refused a value that the user entered. */
+export class InputError extends Error {}
+
 /** A command failed without a refusal. */
 export class AmbiguousError extends Error {
   /** @param {unknown} cause */
   constructor(cause) {
     const detail = cause instanceof Error ? cause.message : String(cause);
-    super(`The action may have taken effect. Check the page before you repeat it. ${detail}`);
+    super(`The action may have taken effect, or still can. Check the page before you repeat it. ${detail}`);
   }
 }
 
@@ -49,7 +55,7 @@ export function setToken(token) {
 export function createPath(segments, query = {}) {
   // A browser resolves these segments even when they are encoded, and would request another stream.
   if (segments.some((segment) => ['', '.', '..'].includes(segment))) {
-    throw new Error('A browser cannot request the names "", "." and "..". Use the CLI.');
+    throw new InputError('A browser cannot request the names "", "." and "..". Use the CLI.');
   }
   return `/v1/${segments.map(encodeURIComponent).join('/')}?${new URLSearchParams(query).toString()}`;
 }

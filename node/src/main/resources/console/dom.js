@@ -125,11 +125,23 @@ export function createTable(headings, rows, emptyText) {
     return createElement('p', 'muted', emptyText);
   }
   const head = createElement('tr', '', ...headings.map((text) => createElement('th', '', text)));
-  const body = rows.map((cells) => createElement('tr', '', ...cells.map((cell) => createElement('td', '', cell))));
+  const body = rows.map((cells) =>
+    createElement('tr', '', ...cells.map((cell, index) => createCell(cell, headings[index] ?? ''))),
+  );
   for (const row of body) {
     setKey(row, row.firstChild?.textContent ?? '');
   }
   return createElement('table', '', createElement('thead', '', head), createElement('tbody', '', ...body));
+}
+
+/**
+ * @param {Child} content
+ * @param {string} heading shown beside the content on a narrow screen, which has no columns
+ */
+function createCell(content, heading) {
+  const cell = createElement('td', '', content === '' ? null : content);
+  cell.dataset.heading = heading;
+  return cell;
 }
 
 /**

@@ -1,7 +1,7 @@
 // Lists of streams, obligations and outcomes, and of what needs an operator.
 
 import { createParkedActions } from './actions.js';
-import { createPath, getExactJson } from './api.js';
+import { createPath, getExactJson, InputError } from './api.js';
 import {
   createBadge,
   createElement,
@@ -9,21 +9,24 @@ import {
   createLink,
   createName,
   createPanel,
+  createSentence,
   createTable,
   createTime,
   formatCount,
   formatName,
 } from './dom.js';
+import { catchInputError, validateFilter } from './filters.js';
 import { createObligationState } from './obligation.js';
 
-/** @import { AccountPage, FailurePage, Obligation, ObligationPage, OutcomePage, Providers, StreamPage } from "./types.js" */
+/** @import { Child } from "./dom.js" */
+/** @import { AccountPage, FailurePage, Obligation, ObligationPage, OutcomePage, StreamPage } from "./types.js" */
 
 const PAGE_SIZE = '50';
 const OBLIGATION_HEADINGS = ['Obligation', 'Stream', 'Provider', 'Target', 'State'];
 const STATES = ['open', 'in_doubt', 'outcome_unknown', 'withheld', 'denied'];
 
 /** @param {URLSearchParams} parameters */
-export async function renderObligations(parameters) {
+export function renderObligations(parameters) {
   const state = parameters.get('state') ?? 'open';
   const filter = selectParameters(parameters, ['provider', 'stream']);
   const tabs = STATES.map((name) =>
@@ -31,80 +34,100 @@ export async function renderObligations(parameters) {
       ? createElement('strong', '', formatName(name))
       : createLink(formatName(name), 'obligations', { ...filter, state: name }),
   );
-  return [
-    createElement('h1', '', 'Obligations'),
-    createElement(
-      'section',
-      'panel',
-      createElement(
-        'div',
-        'row',
-        ...tabs,
-        createElement('div', 'end', createFilterForm('obligations', { state }, filter)),
-      ),
-      ...(await renderObligationPage({ ...filter, state }, parameters.get('page') ?? '')),
-    ),
-  ];
+  const form = createElement('div', 'end', createFilterForm('obligations', { state }, filter));
+  return renderListing('Obligations', createElement('div', 'row', ...tabs, form), () =>
+    renderObligationPage({ ...filter, state }, parameters.get('page') ?? ''),
+  );
 }
 
 /** @param {URLSearchParams} parameters */
-export async function renderStreams(parameters) {
+export function renderStreams(parameters) {
   const filter = selectParameters(parameters, ['prefix']);
-  const path = createPath(['streams'], { ...filter, limit: PAGE_SIZE, page_token: parameters.get('page') ?? '' });
+  return renderListing('Streams', createFilterForm('streams', {}, filter), () =>
+    renderStreamPage(filter, parameters.get('page') ?? ''),
+  );
+}
+
+/** @param {URLSearchParams} parameters */
+export function renderAccounts(parameters) {
+  const provider = parameters.get('provider') ?? '';
+  const filter = selectParameters(parameters, ['prefix']);
+  return renderListing(
+    createSentence`Accounts of ${provider}`,
+    createFilterForm('accounts', { provider }, filter),
+    () => renderAccountPage(provider, filter, parameters.get('page') ?? ''),
+  );
+}
+
+/** @param {URLSearchParams} parameters */
+export function renderOutcomes(parameters) {
+  const filter = {
+    ...selectParameters(parameters, ['outcome', 'reason', 'provider', 'processor', 'prefix']),
+    since: parameters.get('since') ?? new Date().toISOString().slice(0, 10),
+  };
+  return renderListing('Outcomes', createFilterForm('outcomes', {}, filter), () =>
+    renderOutcomePage(filter, parameters.get('page') ?? ''),
+  );
+}
+
+/**
+ * @param {Child} title
+ * @param {HTMLElement} form
+ * @param {() => Promise<Child[]>} renderResults
+ */
+async function renderListing(title, form, renderResults) {
+  const results = await catchInputError(renderResults);
+  return [createElement('h1', '', title), createElement('section', 'panel', form, ...results)];
+}
+
+/**
+ * @param {Record<string, string>} filter
+ * @param {string} pageToken
+ */
+async function renderStreamPage(filter, pageToken) {
+  const path = createPath(['streams'], { ...filter, limit: PAGE_SIZE, page_token: pageToken });
   const page = /** @type {StreamPage} */ (await getExactJson(path));
+  if (page.streams.length === 0) {
+    await validateFilter(filter);
+  }
   const rows = page.streams.map(({ stream, next_offset, open_obligation_count }) => [
     createLink(createName(stream), 'stream', { name: stream }),
     formatCount(next_offset),
     formatCount(open_obligation_count),
   ]);
-  const table = createPagedTable(
-    ['Stream', 'Records', 'Open obligations'],
-    rows,
-    'streams',
-    filter,
-    page.next_page_token,
-  );
-  return [
-    createElement('h1', '', 'Streams'),
-    createElement('section', 'panel', createFilterForm('streams', {}, filter), ...table),
-  ];
+  return createPagedTable(['Stream', 'Records', 'Open obligations'], rows, 'streams', filter, page.next_page_token);
 }
 
-/** @param {URLSearchParams} parameters */
-export async function renderAccounts(parameters) {
-  const provider = parameters.get('provider') ?? '';
-  const filter = selectParameters(parameters, ['prefix']);
-  const query = { ...filter, limit: PAGE_SIZE, page_token: parameters.get('page') ?? '' };
+/**
+ * @param {string} provider
+ * @param {Record<string, string>} filter
+ * @param {string} pageToken
+ */
+async function renderAccountPage(provider, filter, pageToken) {
+  const query = { ...filter, limit: PAGE_SIZE, page_token: pageToken };
   const page = /** @type {AccountPage} */ (await getExactJson(createPath(['providers', provider, 'accounts'], query)));
+  if (page.accounts.length === 0 && filter.prefix && pageToken === '') {
+    throw new InputError(`prefix: no account starts with "${filter.prefix}"`);
+  }
   const rows = page.accounts.map(({ name, paused, limit }) => [
     createName(name),
     limit.rate ?? 'unlimited',
     limit.concurrency === null ? 'unlimited' : formatCount(limit.concurrency),
     paused ? createBadge('paused', 'warning') : createBadge('active', 'good'),
   ]);
-  const table = createPagedTable(
-    ['Account', 'Rate limit', 'Concurrency', 'State'],
-    rows,
-    'accounts',
-    { ...filter, provider },
-    page.next_page_token,
-  );
-  return [
-    createElement('h1', '', 'Accounts of ', createName(provider)),
-    createElement('section', 'panel', createFilterForm('accounts', { provider }, filter), ...table),
-  ];
+  const headings = ['Account', 'Rate limit', 'Concurrency', 'State'];
+  return createPagedTable(headings, rows, 'accounts', { ...filter, provider }, page.next_page_token);
 }
 
-/** @param {URLSearchParams} parameters */
-export async function renderOutcomes(parameters) {
-  const filter = {
-    ...selectParameters(parameters, ['outcome', 'reason', 'provider', 'processor', 'prefix']),
-    since: parameters.get('since') ?? new Date().toISOString().slice(0, 10),
-  };
-  const path = createPath(['outcomes'], { ...filter, limit: PAGE_SIZE, cursor: parameters.get('page') ?? '' });
+/**
+ * @param {Record<string, string>} filter
+ * @param {string} cursor
+ */
+async function renderOutcomePage(filter, cursor) {
+  const path = createPath(['outcomes'], { ...filter, limit: PAGE_SIZE, cursor });
   const page = /** @type {OutcomePage} */ (await getExactJson(path));
   if (page.outcomes.length === 0) {
-    await requireProvider(parameters.get('provider'));
+    await validateFilter(filter);
   }
   const rows = page.outcomes.map((obligation) => {
     const finding = obligation.entry === 'finding' ? obligation.finding : null;
@@ -115,17 +138,13 @@ export async function renderOutcomes(parameters) {
       finding ? 'Later finding' : (obligation.message ?? null),
     ];
   });
-  const table = createPagedTable(
+  return createPagedTable(
     [...OBLIGATION_HEADINGS, 'Settled', 'Message'],
     rows,
     'outcomes',
     filter,
     page.caught_up ? null : page.cursor,
   );
-  return [
-    createElement('h1', '', 'Outcomes'),
-    createElement('section', 'panel', createFilterForm('outcomes', {}, filter), ...table),
-  ];
 }
 
 /** @param {URLSearchParams} parameters */
@@ -162,7 +181,11 @@ async function renderAttentionPanels(failurePageToken) {
     ),
     createPanel(
       'Failing processors',
-      createElement('p', 'muted', 'A parked processor stays at its event until a retry, a skip or a new version.'),
+      createElement(
+        'p',
+        'muted',
+        'A parked processor stays at its event. Unless it is retrying, it waits for an operator or a new build.',
+      ),
       ...failures,
     ),
   ];
@@ -181,7 +204,7 @@ export async function renderObligationPage(filter, pageToken = '', limit = PAGE_
   });
   const page = /** @type {ObligationPage} */ (await getExactJson(path));
   if (page.obligations.length === 0) {
-    await requireProvider(filter.provider);
+    await validateFilter(filter);
   }
   const rows = page.obligations.map((obligation) => [
     ...createObligationCells(obligation),
@@ -195,23 +218,6 @@ export async function renderObligationPage(filter, pageToken = '', limit = PAGE_
     filter,
     page.next_page_token,
   );
-}
-
-/**
- * Throws for a mistyped filter, whose empty result would look like good news.
- * @param {string | null | undefined} name
- */
-async function requireProvider(name) {
-  if (!name) {
-    return;
-  }
-  // A token with a stream prefix may not list the providers.
-  const listing = /** @type {Providers | null} */ (
-    await getExactJson(createPath(['providers'], { partial: 'true' })).catch(() => null)
-  );
-  if (listing?.providers.every((provider) => provider.name !== name)) {
-    throw new Error(`provider: no provider is named "${name}"`);
-  }
 }
 
 /** @param {Obligation} obligation */
@@ -250,7 +256,7 @@ async function renderFailurePage(pageToken) {
 
 /**
  * @param {string[]} headings
- * @param {import("./dom.js").Child[][]} rows
+ * @param {Child[][]} rows
  * @param {string} view
  * @param {Record<string, string>} filter
  * @param {string | null} nextToken

@@ -19,6 +19,7 @@ import { patchChildren } from './patch.js';
 import { renderStorage } from './storage.js';
 import { renderStream } from './stream.js';
 import { escapeControls } from './text.js';
+import { clearLoadedToken, hasAdminScope, hasStreamPrefix, loadToken } from './token.js';
 import { renderUsage } from './usage.js';
 
 /** @import { Child } from "./dom.js" */
@@ -50,9 +51,6 @@ let timerId = 0;
 /** The wall time, which also advances while the computer sleeps, of the data on the page. */
 let updatedAtMs = 0;
 
-/** The node refused this token the cluster's status. A token's permissions never change. */
-let clusterForbidden = false;
-
 /** @param {string} id */
 function getElement(id) {
   return /** @type {HTMLElement} */ (document.getElementById(id));
@@ -74,19 +72,18 @@ function showDataAge() {
   getElement('age').textContent = stale ? `This data is ${formatDuration(ageMs / 1000)} old.` : '';
 }
 
-async function renderDefaultView() {
-  if (!clusterForbidden) {
-    try {
-      return await renderOverview();
-    } catch (error) {
-      if (!(error instanceof ApiError && error.status === 403)) {
-        throw error;
-      }
-      clusterForbidden = true;
-    }
+/**
+ * @param {string} path
+ * @param {URLSearchParams} parameters
+ */
+async function renderView(path, parameters) {
+  await loadToken();
+  getElement('read-only').hidden = hasAdminScope();
+  for (const link of getElement('navigation').querySelectorAll('a')) {
+    link.hidden = 'clusterWide' in link.dataset && hasStreamPrefix();
   }
-  // A token without the read scope is refused here too, with an error that names the scope.
-  return renderPrefixOverview();
+  const renderPage = VIEWS.get(path) ?? (hasStreamPrefix() ? renderPrefixOverview : renderOverview);
+  return renderPage(parameters);
 }
 
 async function refreshView() {
@@ -103,8 +100,7 @@ async function refreshView() {
   for (const link of getElement('navigation').querySelectorAll('a')) {
     link.ariaCurrent = link.hash === (path || '#/') ? 'page' : null;
   }
-  const renderView = VIEWS.get(path) ?? renderDefaultView;
-  const [result] = await Promise.allSettled([renderView(new URLSearchParams(query))]);
+  const [result] = await Promise.allSettled([renderView(path, new URLSearchParams(query))]);
   if (refreshNumber !== refreshCount) {
     return;
   }
@@ -152,6 +148,7 @@ function showContent(content) {
 function reloadView() {
   closeDialog();
   view.replaceChildren();
+  showError('');
   getElement('loading').hidden = !hasToken();
   void refreshView();
 }
@@ -159,7 +156,7 @@ function reloadView() {
 handleSubmit('sign-in', (token) => {
   if (/^[!-~]+$/.test(token.trim())) {
     setToken(token.trim());
-    clusterForbidden = false;
+    clearLoadedToken();
     reloadView();
   } else {
     showError('token: expected printable ASCII without spaces');

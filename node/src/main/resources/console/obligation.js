@@ -1,7 +1,7 @@
 // One obligation, from its source event through attempts and evidence to its outcome.
 
 import { createObligationActions } from './actions.js';
-import { createPath, getExactJson } from './api.js';
+import { createPath, getExactJson, SENT_EVENT_PROVIDER } from './api.js';
 import {
   createBadge,
   createElement,
@@ -83,7 +83,10 @@ function createSummary(obligation) {
     }),
     Provider: obligation.provider,
     Account: obligation.account === null ? null : createName(obligation.account),
-    Target: createName(obligation.target),
+    Target:
+      obligation.provider === SENT_EVENT_PROVIDER
+        ? createLink(createName(obligation.target), 'stream', { name: obligation.target })
+        : createName(obligation.target),
     Operation: obligation.operation ? createName(obligation.operation) : null,
     'Idempotency key': obligation.idempotency_key,
     Attempts: String(obligation.attempt_count),

@@ -14,6 +14,7 @@ import {
   formatPartialCount,
 } from './dom.js';
 import { createRolloutPanels } from './rollouts.js';
+import { createSentEventPanel } from './sent-events.js';
 import { createPlacementWarnings, createZonePanel } from './zones.js';
 
 /** @import { Cluster, Figure, Provider, Providers } from "./types.js" */
@@ -39,7 +40,12 @@ export async function renderOverview() {
     ...createPlacementWarnings(cluster),
     createArchiveLine(cluster),
     createRecoveryPanel(cluster),
-    createElement('div', 'providers', ...latest.providers.map(createProviderPanel)),
+    createElement(
+      'div',
+      'providers',
+      ...latest.providers.map(createProviderPanel),
+      createSentEventPanel(latest.sent_events),
+    ),
     createElement('div', 'providers', createNodePanel(cluster), createProcessorPanel(cluster)),
     createZonePanel(cluster),
     ...createRolloutPanels(cluster),
@@ -101,12 +107,12 @@ function createRecoveryPanel({ withheld_count, denied_count, unconfirmed_timer_c
  * @param {Cluster} cluster
  * @param {Providers} latest
  */
-function createTiles(cluster, { providers, complete }) {
+function createTiles(cluster, { providers, sent_events, complete }) {
   const exact = complete && cluster.complete;
   /** @param {Figure} count */
   const formatTotal = (count) => formatPartialCount(count, exact);
   /** @param {"open_count" | "outcome_unknown_count"} field */
-  const sumField = (field) => providers.reduce((sum, provider) => sum + (provider[field] ?? 0), 0);
+  const sumField = (field) => [...providers, sent_events].reduce((sum, provider) => sum + (provider[field] ?? 0), 0);
   const attentionCount = sumField('outcome_unknown_count') + (cluster.parked_host_count ?? 0);
   const attention = createElement('span', attentionCount > 0 || !exact ? 'bad' : 'good', formatTotal(attentionCount));
   const tiles = {
@@ -172,6 +178,7 @@ function createProviderPanel(provider) {
         : null,
       createElement('span', 'end', createPauseAction(provider)),
     ),
+    provider.credentials_error ? createElement('p', 'bad', `Credentials: ${provider.credentials_error}`) : null,
     createElement('div', 'charts', ...createCharts(provider)),
     createElement('div', 'muted small', totals.join(' · ')),
   );
@@ -245,7 +252,7 @@ function createConditions(provider) {
         `awaiting credentials: ${formatPartialCount(provider.awaiting_credentials_count, provider.complete)}`,
         'warning',
       ),
-    Boolean(provider.credentials_error) && createBadge(`credentials: ${provider.credentials_error ?? ''}`, 'bad'),
+    Boolean(provider.credentials_error) && createBadge('resolver failing', 'bad'),
     Boolean(provider.in_doubt_count) &&
       createBadge(`in doubt: ${formatPartialCount(provider.in_doubt_count, provider.complete)}`, 'warning'),
     provider.retry_after_ms !== null &&

@@ -62,11 +62,19 @@ export async function renderStream(parameters) {
  * @param {Stream} stream
  */
 function createProcessorPanel(name, stream) {
-  const rows = stream.processors.map(({ id, cursor, lag, failure }) => [
+  const rows = stream.processors.map(({ id, cursor, lag, waiting_reason, waiting_detail, failure }) => [
     id,
     formatCount(cursor),
     lag > 0
-      ? createBadge(`${formatCount(lag)} behind`, failure?.parked ? 'bad' : 'warning')
+      ? createElement(
+          'div',
+          '',
+          createBadge(
+            `${formatCount(lag)} behind${waiting_reason ? `: ${formatName(waiting_reason)}` : ''}`,
+            failure?.parked || waiting_reason === 'no_worker' ? 'bad' : 'warning',
+          ),
+          createElement('div', 'muted small', waiting_detail),
+        )
       : createBadge('up to date', 'good'),
     failure &&
       createElement(

@@ -1,6 +1,6 @@
 // A stream's records: one page of them, or its end as it grows.
 
-import { createPath, getExactJson } from './api.js';
+import { createPath, getExactJson, InputError } from './api.js';
 import {
   createElement,
   createFilterForm,
@@ -13,6 +13,7 @@ import {
   createTime,
   formatCount,
 } from './dom.js';
+import { catchInputError } from './filters.js';
 import { createStateBadge } from './obligation.js';
 
 /** @import { Obligation, RecordPage, StreamRecord } from "./types.js" */
@@ -37,36 +38,46 @@ addEventListener('hashchange', () => {
  * @param {URLSearchParams} parameters a page's `offset` and optionally its `end`, or neither to follow the stream
  */
 export async function renderTimeline(name, firstOffset, length, parameters) {
-  const { startOffset, rows } = await (parameters.get('offset')
-    ? readPage(name, firstOffset, length, parameters)
-    : readEnd(name, firstOffset, length));
+  const offset = parameters.get('offset') ?? '';
+  const records = await catchInputError(async () => {
+    const range = await (offset ? readPage(name, firstOffset, length, parameters) : readEnd(name, firstOffset, length));
+    return createRecordTable(name, firstOffset, length, range);
+  });
+  const controls = createElement(
+    'div',
+    'row',
+    firstOffset < length ? createLink('Start', 'stream', { name, offset: String(firstOffset) }) : null,
+    createLink('Follow the end', 'stream', { name }),
+    createElement('div', 'end', createFilterForm('stream', { name }, { offset })),
+  );
+  return createPanel('Timeline', controls, ...records);
+}
+
+/**
+ * @param {string} name
+ * @param {number} firstOffset
+ * @param {number} length
+ * @param {Range} range
+ */
+function createRecordTable(name, firstOffset, length, { startOffset, rows }) {
   const endOffset = startOffset + rows.length;
   const earlier = { name, offset: String(Math.max(firstOffset, startOffset - PAGE_SIZE)), end: String(startOffset) };
-  return createPanel(
-    'Timeline',
+  const position = `Offsets ${String(startOffset)} to ${String(endOffset - 1)} of ${formatCount(length)} records`;
+  return [
     createElement(
       'div',
       'row',
-      createElement(
-        'span',
-        'muted',
-        rows.length > 0
-          ? `Offsets ${String(startOffset)} to ${String(endOffset - 1)} of ${formatCount(length)} records`
-          : '',
-      ),
+      rows.length > 0 ? createElement('span', 'muted', position) : null,
       firstOffset > 0 ? createElement('span', 'muted', `Trimmed before offset ${String(firstOffset)}`) : null,
-      firstOffset < length ? createLink('Start', 'stream', { name, offset: String(firstOffset) }) : null,
       startOffset > firstOffset ? createLink('Earlier', 'stream', earlier) : null,
       endOffset < length ? createLink('Later', 'stream', { name, offset: String(endOffset) }) : null,
-      createLink('Follow the end', 'stream', { name }),
-      createElement('div', 'end', createFilterForm('stream', { name }, { offset: '' })),
     ),
     createTable(
       ['Offset', 'Committed', 'Type', 'Content'],
       rows.map((cells) => cells.map((cell) => (typeof cell === 'string' ? cell : cell.cloneNode(true)))),
       'No records.',
     ),
-  );
+  ];
 }
 
 /**
@@ -76,9 +87,10 @@ export async function renderTimeline(name, firstOffset, length, parameters) {
  * @param {URLSearchParams} parameters
  */
 function readPage(name, firstOffset, length, parameters) {
-  const offset = Number(parameters.get('offset'));
-  if (!Number.isInteger(offset) || offset < 0 || offset >= length) {
-    throw new Error(`offset: expected 0 to ${String(length - 1)}, actual "${parameters.get('offset') ?? ''}"`);
+  const text = parameters.get('offset') ?? '';
+  const offset = Number(text);
+  if (!/^ *\d+ *$/.test(text) || offset >= length) {
+    throw new InputError(`offset: expected 0 to ${String(length - 1)}, actual "${text}"`);
   }
   const startOffset = Math.max(offset, firstOffset);
   return readRange(
@@ -157,7 +169,11 @@ function createContent(event) {
   // Only the runtime can append this prefix, so only its records become links.
   if (!event.type.startsWith('surety.obligation.')) {
     const data = event.data_base64 === undefined ? createJson(event.data) : 'Binary data';
-    return createElement('div', '', createElement('div', 'muted small', createName(event.id)), data);
+    // No client can append an event with this source.
+    const sender = event.source === 'surety.stream' ? event.sourcestream : undefined;
+    const origin =
+      sender === undefined ? [] : [', sent by ', createLink(createName(sender), 'stream', { name: sender })];
+    return createElement('div', '', createElement('div', 'muted small', createName(event.id), ...origin), data);
   }
   const data = /** @type {Obligation} */ (event.data);
   const label =

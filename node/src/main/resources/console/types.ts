@@ -35,8 +35,26 @@ export interface Provider {
   failed_count: Figure;
 }
 
+export type ObligationCounts = Pick<
+  Provider,
+  | 'name'
+  | 'complete'
+  | 'open_count'
+  | 'oldest_open_age_ms'
+  | 'outcome_unknown_count'
+  | 'fulfilled_count'
+  | 'failed_count'
+>;
+
+export interface Token {
+  name: string;
+  scopes: string[];
+  stream_prefix: string | null;
+}
+
 export interface Providers {
   providers: Provider[];
+  sent_events: ObligationCounts;
   complete: boolean;
 }
 
@@ -215,13 +233,20 @@ export interface Stream {
   discarded_timer_count?: number;
   overdue_timer_count?: number;
   open_obligation_count: number;
-  processors: { id: string; cursor: number; lag: number; failure: Failure | null }[];
+  processors: {
+    id: string;
+    cursor: number;
+    lag: number;
+    waiting_reason: string | null;
+    waiting_detail: string | null;
+    failure: Failure | null;
+  }[];
 }
 
 export interface StreamRecord {
   offset: number;
   committed_at: string;
-  event: { id: string; type: string; data?: unknown; data_base64?: string };
+  event: { id: string; type: string; source?: string; sourcestream?: string; data?: unknown; data_base64?: string };
 }
 
 export interface RecordPage {

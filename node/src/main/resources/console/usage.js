@@ -2,6 +2,7 @@
 
 import { createPath, getJson } from './api.js';
 import { createElement, createFilterForm, createLink, createName, createTable, formatCount } from './dom.js';
+import { catchInputError, validateFilter } from './filters.js';
 
 /** @import { Child } from "./dom.js" */
 /** @import { Usage, UsageRates } from "./types.js" */
@@ -20,7 +21,30 @@ const FIGURES = [
 export async function renderUsage(parameters) {
   const by = parameters.get('by') ?? 'events';
   const prefix = parameters.get('prefix') ?? '';
+  const orders = FIGURES.map(([name]) =>
+    name === by ? createElement('strong', '', name) : createLink(name, 'usage', { by: name, prefix }),
+  );
+  return [
+    createElement('h1', '', 'Heaviest streams'),
+    createElement(
+      'section',
+      'panel',
+      createElement('div', 'row', createElement('span', 'muted', 'In the last 30 to 60 s, by'), ...orders),
+      createFilterForm('usage', { by }, { prefix }),
+      ...(await catchInputError(() => renderRanking(by, prefix))),
+    ),
+  ];
+}
+
+/**
+ * @param {string} by
+ * @param {string} prefix
+ */
+async function renderRanking(by, prefix) {
   const usage = /** @type {Usage} */ (await getJson(createPath(['usage'], { by, prefix, limit: ROW_COUNT })));
+  if (usage.streams.length === 0 && usage.complete) {
+    await validateFilter({ prefix });
+  }
   /** @param {UsageRates} rates */
   const formatRates = (rates) => FIGURES.map(([, , getRate]) => formatRate(getRate(rates)));
   /** @type {Child[][]} */
@@ -31,19 +55,9 @@ export async function renderUsage(parameters) {
   if (usage.total && rows.length > 0) {
     rows.push([createElement('span', 'muted', 'All streams'), ...formatRates(usage.total)]);
   }
-  const orders = FIGURES.map(([name]) =>
-    name === by ? createElement('strong', '', name) : createLink(name, 'usage', { by: name, prefix }),
-  );
   return [
-    createElement('h1', '', 'Heaviest streams'),
-    usage.complete ? null : createElement('p', 'panel warning', 'The list is incomplete: a partition did not report.'),
-    createElement(
-      'section',
-      'panel',
-      createElement('div', 'row', createElement('span', 'muted', 'In the last 30 to 60 s, by'), ...orders),
-      createFilterForm('usage', { by }, { prefix }),
-      createTable(['Stream', ...FIGURES.map(([, heading]) => heading)], rows, 'No stream was active.'),
-    ),
+    usage.complete ? null : createElement('p', 'warning', 'The list is incomplete: a partition did not report.'),
+    createTable(['Stream', ...FIGURES.map(([, heading]) => heading)], rows, 'No stream was active.'),
   ];
 }
 

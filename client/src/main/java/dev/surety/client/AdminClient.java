@@ -523,6 +523,11 @@ public final class AdminClient {
         Request.create("POST", "recovery", "confirm").withJson(Map.of("declaration", declaration)));
   }
 
+  /** Returns the name, scopes and stream prefix of this client's token. It needs no scope. */
+  public JsonNode getCurrentToken() {
+    return transport.fetchJson(Request.create("GET", "token"));
+  }
+
   public JsonNode listTokens() {
     return transport.fetchJson(Request.create("GET", "tokens"));
   }

@@ -349,9 +349,16 @@ public final class ProcessorsCommand {
                   createColumn("PROCESSOR", "id"),
                   createColumn("CURSOR", "cursor"),
                   createColumn("LAG", "lag"),
+                  createColumn("WAITING", "waiting_reason"),
                   createColumn("FAILS AT", "failure/event_offset"),
                   createColumn("PARKED", "failure/parked"),
                   new Column<>("ERROR", row -> getFirstErrorLine(row.path("failure")))));
+          for (JsonNode processor : stream.path("processors")) {
+            if (processor.hasNonNull("waiting_detail")) {
+              output.printLine(
+                  processor.path("id").asText() + ": " + processor.path("waiting_detail").asText());
+            }
+          }
         });
   }
 

@@ -31,6 +31,23 @@ public final class TokensCommand {
     connection.runQuery((client, output) -> printTokens(output, client.getAdmin().listTokens()));
   }
 
+  @Command(name = "current", description = "Show the name and permissions of the token in use.")
+  void showCurrentToken(@Mixin Connection connection) throws IOException {
+    connection.runQuery(
+        (client, output) -> {
+          JsonNode token = client.getAdmin().getCurrentToken();
+          output.printResult(
+              token,
+              () ->
+                  output.printFields(
+                      token,
+                      List.of(
+                          createColumn("Name", "name"),
+                          createColumn("Scopes", "scopes"),
+                          createColumn("Stream prefix", "stream_prefix"))));
+        });
+  }
+
   @Command(name = "create", description = "Create a token and print its secret, once.")
   void createToken(
       @Mixin Connection connection,

@@ -4,10 +4,12 @@ import dev.surety.core.leader.IndexScanner;
 import dev.surety.core.leader.LeaderContext;
 import dev.surety.core.port.WorkerLink;
 import dev.surety.core.state.PartitionState;
+import dev.surety.protocol.Checkpoint;
 import dev.surety.protocol.ClusterConfiguration;
 import dev.surety.protocol.DeliveryResult;
 import dev.surety.protocol.DeliveryStarted;
 import dev.surety.protocol.EventOutput;
+import dev.surety.protocol.HostWaitReason;
 import dev.surety.protocol.PartitionStatistics;
 import dev.surety.protocol.ProcessorDefinition;
 import java.util.ArrayList;
@@ -77,6 +79,11 @@ public final class Dispatcher {
       statistics.putProcessors(
           queue.processorId, ProcessorLag.measureLag(context, queue, deliveries.getDeliveries()));
     }
+  }
+
+  /** Returns why the processor of {@code checkpoint} is behind in {@code stream}. */
+  public HostWaitReason getWaitReason(String stream, Checkpoint checkpoint) {
+    return HostWaitReasons.getReason(context, hosts, stream, checkpoint);
   }
 
   public void markStream(String stream) {

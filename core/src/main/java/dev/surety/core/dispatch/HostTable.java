@@ -66,6 +66,14 @@ final class HostTable {
     return hosts.size();
   }
 
+  @Nullable Host findHost(Host.Id id) {
+    return hosts.get(id);
+  }
+
+  @Nullable ProcessorQueue findQueue(String processorId) {
+    return queuesById.get(processorId);
+  }
+
   ProcessorQueue getQueue(String processorId) {
     ProcessorQueue queue = queuesById.get(processorId);
     if (queue == null) {

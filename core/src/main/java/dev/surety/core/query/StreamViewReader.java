@@ -172,6 +172,12 @@ final class StreamViewReader {
     StreamView.Builder view =
         StreamView.newBuilder()
             .setHead(HeadUpdater.describeHead(state, keys, dispatcher::findSuccessor));
+    for (Checkpoint checkpoint : view.getHead().getCheckpointsList()) {
+      if (checkpoint.getCursor() < checkpoint.getPendingEnd()) {
+        view.putWaitReasons(
+            checkpoint.getProcessorId(), dispatcher.getWaitReason(keys.getStream(), checkpoint));
+      }
+    }
     if (request.getAcceptsEncodedState()) {
       view.setEncodedState(encodedState);
     } else {

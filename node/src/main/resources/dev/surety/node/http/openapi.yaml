@@ -115,6 +115,7 @@ components:
             required: [providers]
             properties:
               providers: {type: array, items: {$ref: "#/components/schemas/Provider"}}
+              sent_events: {type: object, additionalProperties: true, description: "The built-in provider surety.streams: a Provider's name, obligation counts, oldest_open_age_ms and complete"}
               complete: {type: boolean, description: Every partition answered and has read its indexes}
     Members:
       description: The members after the change
@@ -239,6 +240,8 @@ components:
               id: {type: string}
               cursor: {type: integer}
               behind: {type: boolean}
+              waiting_reason: {enum: [unconfirmed_restore, removed, paused, parked, no_worker, standby, worker_unavailable, retry_backoff, queued, processing, null], description: Why it is behind}
+              waiting_detail: {type: [string, "null"], description: The reason as a sentence}
               lag: {type: integer, description: Records up to the last event that it has to see}
               state_bytes: {type: integer}
               state_version: {type: integer, description: Of the stored state}
@@ -1423,6 +1426,24 @@ paths:
   /v1/cluster/members/{member}/activate:
     parameters: *member
     post: {operationId: activateMember, summary: Let a member hold replicas again, x-scope: admin, responses: *memberResponses}
+  /v1/token:
+    get:
+      operationId: getCurrentToken
+      summary: The name and permissions of the request's token
+      x-scope: any
+      responses:
+        "200":
+          description: The token
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [name, scopes, stream_prefix]
+                properties:
+                  name: {type: string}
+                  scopes: {$ref: "#/components/schemas/Scopes"}
+                  stream_prefix: {type: [string, "null"]}
+        default: *problem
   /v1/tokens:
     get:
       operationId: listTokens

@@ -113,6 +113,7 @@ class AuthorizationTest extends NodeTestBase {
             "/health/serving",
             "/openapi.json",
             "/v1/timers",
+            "/v1/token",
             "/v1/appends",
             "/v1/cluster/leaders",
             "/v1/obligations",
@@ -121,6 +122,8 @@ class AuthorizationTest extends NodeTestBase {
             "/v1/usage",
             "/v1/streams");
 
+    assertThat(tenant.get("/v1/token").json())
+        .hasToString("{\"name\":\"tenant\",\"scopes\":[\"admin\"],\"stream_prefix\":\"acme/\"}");
     api.post("/v1/providers/applied/pause", "").json();
     String own = node.recordObligation("acme/1", "applied");
     node.recordObligation("acme", "applied");

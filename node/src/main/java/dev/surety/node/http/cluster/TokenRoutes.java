@@ -44,11 +44,28 @@ public final class TokenRoutes {
 
   public List<Route> listRoutes() {
     return List.of(
+        Route.get("/v1/token", Access.ANY_TOKEN, TokenRoutes::getCurrentToken),
         Route.get("/v1/tokens", Access.ADMIN, this::listTokens),
         Route.post("/v1/tokens", Access.ADMIN, this::createToken),
         Route.post("/v1/tokens/{name}/rotate", Access.ADMIN, this::rotateToken),
         Route.post("/v1/tokens/{name}/confirm", Access.ADMIN, this::confirmToken),
         Route.delete("/v1/tokens/{name}", Access.ADMIN, this::revokeToken));
+  }
+
+  private static void getCurrentToken(Exchange exchange) {
+    Principal principal = exchange.getPrincipal();
+    exchange.sendJson(
+        json -> {
+          json.writeStringField("name", principal.name());
+          Json.writeStrings(
+              json,
+              "scopes",
+              SCOPES.stream()
+                  .filter(principal.scopes()::contains)
+                  .map(WireNames::getName)
+                  .toList());
+          Json.writeText(json, "stream_prefix", principal.streamPrefix());
+        });
   }
 
   private void listTokens(Exchange exchange) {

@@ -44,8 +44,7 @@ public final class ProviderJson {
     Json.writeObject(json, "contract", true, provider.getContract(), ProviderJson::writeContract);
   }
 
-  static void writeActivity(
-      JsonGenerator json, String name, ClusterStatistics statistics, List<ProviderStatus> statuses)
+  static void writeCounts(JsonGenerator json, String name, ClusterStatistics statistics)
       throws IOException {
     boolean complete = statistics.isComplete();
     for (ProviderFigure figure : ProviderFigure.values()) {
@@ -54,6 +53,12 @@ public final class ProviderJson {
     }
     json.writeBooleanField("complete", complete);
     Json.writeLowerBound(json, "oldest_open_age_ms", complete, statistics.getOldestOpenAgeMs(name));
+  }
+
+  static void writeActivity(
+      JsonGenerator json, String name, ClusterStatistics statistics, List<ProviderStatus> statuses)
+      throws IOException {
+    writeCounts(json, name, statistics);
     Json.writeText(json, "credentials_error", statistics.getCredentialsError(name));
     ProviderStatus status = findStatus(name, statuses);
     writeScheduling(json, status);
@@ -61,7 +66,8 @@ public final class ProviderJson {
     Json.writeNumber(
         json,
         "drain_seconds",
-        complete && (openCount == 0 || (status.clusterWide() && status.grantedPerSecond() > 0)),
+        statistics.isComplete()
+            && (openCount == 0 || (status.clusterWide() && status.grantedPerSecond() > 0)),
         (long) Math.ceil(openCount / Math.max(status.grantedPerSecond(), Double.MIN_NORMAL)));
   }
 

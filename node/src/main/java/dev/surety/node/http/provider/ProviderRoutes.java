@@ -18,6 +18,7 @@ import dev.surety.protocol.AccountDefinition;
 import dev.surety.protocol.ClusterMetadata;
 import dev.surety.protocol.MetadataCommand;
 import dev.surety.protocol.ProviderDefinition;
+import dev.surety.protocol.SentEvents;
 import dev.surety.protocol.SetProviderAccount;
 import dev.surety.protocol.SetProviderLimits;
 import dev.surety.protocol.SetProviderPaused;
@@ -81,6 +82,10 @@ public final class ProviderRoutes {
                       ProviderJson.writeDefinition(output, provider);
                       ProviderJson.writeActivity(output, provider.getName(), statistics, statuses);
                     });
+                json.writeObjectFieldStart("sent_events");
+                json.writeStringField("name", SentEvents.PROVIDER_NAME);
+                ProviderJson.writeCounts(json, SentEvents.PROVIDER_NAME, statistics);
+                json.writeEndObject();
                 json.writeBooleanField("complete", statistics.isComplete());
               });
         });

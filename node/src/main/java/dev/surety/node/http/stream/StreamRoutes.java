@@ -199,7 +199,13 @@ public final class StreamRoutes {
           json.writeNumberField("discarded_timer_count", head.getDiscardedTimerCount());
           json.writeNumberField("overdue_timer_count", head.getOverdueTimerCount());
           Json.writeObjects(
-              json, "processors", head.getCheckpointsList(), StreamRoutes::writeCheckpoint);
+              json,
+              "processors",
+              head.getCheckpointsList(),
+              (output, checkpoint) -> {
+                writeCheckpoint(output, checkpoint);
+                HostWaitJson.writeFields(output, response.getStream(), checkpoint.getProcessorId());
+              });
         });
   }
 
