@@ -451,6 +451,7 @@ test('a rollout shows both versions side by side until its abort', () =>
     await fixture.post('/v1/processors/charge/rollout', '{"version":99,"percent":30}');
     const panel = getPanel(page, 'Rollout of charge');
     await panel.getByRole('columnheader', { name: 'Lost deliveries' }).waitFor();
+    await panel.getByText('Version 99 has no worker').waitFor();
     await panel.getByRole('row', { name: '99 30% 0 0 0 0 0 0 0 0 0', exact: true }).waitFor();
     assert.match(await panel.getByRole('row').nth(1).innerText(), /^\d+\s+70%\s+1\s/);
     await fixture.post('/v1/processors/charge/abort', '');
@@ -736,6 +737,26 @@ test('the overview shows the built-in provider while it has open obligations', (
     assert.match(await page.locator('.tiles').innerText(), /Open obligations\s+(at least )?7/);
     await link.click();
     await page.getByText('None.').waitFor();
+  }));
+
+test('a page that is open drops its stream at the erasure', () =>
+  usePage(async (page) => {
+    await appendEvent('open-at-erasure', 'noted', '"personal"');
+    await openStream(page, 'open-at-erasure');
+    await page.getByText('personal').waitFor();
+    const headers = { authorization: `Bearer ${TOKEN}` };
+    assert.ok((await fetch(`${fixture.url}/v1/streams/open-at-erasure?force=true`, { method: 'DELETE', headers })).ok);
+    await page.getByRole('alert').getByText('it was erased').waitFor();
+    await page.getByText('personal').waitFor({ state: 'detached' });
+  }));
+
+test('an obligation is shown after its source event is trimmed', () =>
+  usePage(async (page) => {
+    await appendEvent('sourceless', 'message.requested', '{"target":"sourceless","text":"hello"}');
+    await page.route('**/sourceless/events?*', (route) => route.fulfill({ status: 410, body: '{}' }));
+    await openPage(page, `obligation?id=${Buffer.from('sourceless').toString('base64url')}.1`);
+    await page.getByText('Its source event is trimmed').waitFor();
+    await page.getByText('Recorded by chat').waitFor();
   }));
 
 test('a stream that is behind shows the reason, in the console and the CLI', () =>

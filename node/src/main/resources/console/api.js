@@ -35,6 +35,14 @@ export class AmbiguousError extends Error {
   }
 }
 
+/**
+ * Whether the requested data is erased or trimmed.
+ * @param {unknown} error
+ */
+export function isGone(error) {
+  return error instanceof ApiError && error.status === 410;
+}
+
 export function hasToken() {
   return sessionStorage.getItem(TOKEN_KEY) !== null;
 }

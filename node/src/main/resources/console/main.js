@@ -1,7 +1,7 @@
 // Signs in, selects the view by the URL's fragment, and refreshes it.
 
 import { CHANGE_EVENT, closeDialog } from './actions.js';
-import { ApiError, hasToken, setToken } from './api.js';
+import { ApiError, hasToken, isGone, setToken } from './api.js';
 import { formatDuration } from './chart.js';
 import { createElement, createHash, formatError } from './dom.js';
 import { renderErasures } from './erasures.js';
@@ -110,6 +110,10 @@ async function refreshView() {
     showContent(createElement('div', '', ...result.value));
     showError('');
   } else {
+    if (isGone(result.reason)) {
+      closeDialog();
+      view.replaceChildren();
+    }
     showError(formatError(result.reason));
     if (result.reason instanceof ApiError && result.reason.status === 401) {
       setToken(null);

@@ -1,7 +1,7 @@
 // One obligation, from its source event through attempts and evidence to its outcome.
 
 import { createObligationActions } from './actions.js';
-import { createPath, getExactJson, SENT_EVENT_PROVIDER } from './api.js';
+import { createPath, getExactJson, isGone, SENT_EVENT_PROVIDER } from './api.js';
 import {
   createBadge,
   createElement,
@@ -23,11 +23,8 @@ import {
 export async function renderObligation(parameters) {
   const path = createPath(['obligations', parameters.get('id') ?? '']);
   const obligation = /** @type {Obligation} */ (await getExactJson(path));
-  const query = { from: String(obligation.source_offset), limit: '1' };
-  const source = /** @type {RecordPage} */ (
-    await getExactJson(createPath(['streams', obligation.stream, 'events'], query))
-  );
-  const steps = listSteps(obligation, source.records).map(({ time, title, detail }) =>
+  const sourceRecords = await readSourceRecords(obligation);
+  const steps = listSteps(obligation, sourceRecords).map(({ time, title, detail }) =>
     createElement('li', '', createElement('div', 'row', createTime(time), createElement('strong', '', title)), detail),
   );
   return [
@@ -44,8 +41,26 @@ export async function renderObligation(parameters) {
       ),
       createSummary(obligation),
     ),
-    createPanel('History', createElement('ol', 'story', ...steps)),
+    createPanel(
+      'History',
+      sourceRecords.length === 0 ? createElement('p', 'muted', 'Its source event is trimmed.') : null,
+      createElement('ol', 'story', ...steps),
+    ),
   ];
+}
+
+/**
+ * Returns the source event's record, or none if it is trimmed.
+ * @param {Obligation} obligation
+ */
+async function readSourceRecords({ stream, source_offset }) {
+  const path = createPath(['streams', stream, 'events'], { from: String(source_offset), limit: '1' });
+  try {
+    return /** @type {RecordPage} */ (await getExactJson(path)).records;
+  } catch (error) {
+    if (isGone(error)) return [];
+    throw error;
+  }
 }
 
 /**

@@ -180,7 +180,7 @@ function createProviderPanel(provider) {
     ),
     provider.credentials_error ? createElement('p', 'bad', `Credentials: ${provider.credentials_error}`) : null,
     createElement('div', 'charts', ...createCharts(provider)),
-    createElement('div', 'muted small', totals.join(' · ')),
+    createElement('div', 'row totals muted small', ...totals.map((total) => createElement('span', '', total))),
   );
 }
 
@@ -207,7 +207,7 @@ function createCharts(provider) {
       formatValue: formatCount,
     }),
     createChart({
-      title: `Calls/s, limit ${provider.limit.rate ?? 'none'}`,
+      title: provider.limit.rate === null ? 'Calls/s, no limit' : `Calls/s, limit ${provider.limit.rate}`,
       current: formatPartialCount(provider.calls_per_second, true),
       points: listPoints((sample) => sample.calls_per_second),
       limits: listPoints((sample) => sample.effective_limit_per_second ?? sample.limit.per_second),

@@ -33,6 +33,11 @@ export function createRolloutPanels(cluster) {
     ]);
     const headings = ['Version', 'Share', 'Workers', ...COLUMNS.map(([heading]) => heading)];
     const notices = rollout.standby_reason ? [createElement('p', '', `On standby: ${rollout.standby_reason}`)] : [];
+    const canary = rollout.versions.find(({ version }) => version === rollout.version);
+    if (canary?.worker_count === 0 && cluster.workers_complete !== false) {
+      const text = `Version ${String(rollout.version)} has no worker, so the registered version runs its share.`;
+      notices.push(createElement('p', 'warning', text));
+    }
     return [createPanel(`Rollout of ${id}`, ...notices, createTable(headings, rows, ''))];
   });
 }

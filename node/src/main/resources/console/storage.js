@@ -2,7 +2,16 @@
 
 import { createPath, getJson } from './api.js';
 import { formatDuration } from './chart.js';
-import { createElement, createFields, createLink, createName, createPanel, createTable, formatCount } from './dom.js';
+import {
+  createElement,
+  createFields,
+  createLink,
+  createName,
+  createPanel,
+  createTable,
+  formatCount,
+  formatPartialCount,
+} from './dom.js';
 
 /** @import { Retention, RetentionPeriods, Storage } from "./types.js" */
 
@@ -28,9 +37,12 @@ function createRetentionPanel(retention) {
       'Nothing is deleted. To set a rule: surety streams retention AGE',
     ),
     createFields({
-      'Trimmed records': formatCount(retention.trimmed_record_count),
-      'Streams that unsettled work keeps longer': formatCount(retention.blocked_stream_count),
-      'Partitions that are catching up': formatCount(retention.pending_partition_count),
+      'Trimmed records': formatPartialCount(retention.trimmed_record_count, retention.complete),
+      'Streams that unsettled work keeps longer': formatPartialCount(
+        retention.blocked_stream_count,
+        retention.complete,
+      ),
+      'Partitions that are catching up': formatPartialCount(retention.pending_partition_count, retention.complete),
     }),
   );
 }
@@ -43,14 +55,18 @@ function createPrefixPanel({ prefixes, complete }) {
     formatCount(item.stream_count),
     formatCount(item.record_count),
     formatBytes(item.estimated_bytes),
-    `${((100 * item.estimated_bytes) / totalBytes).toFixed(1)}%`,
+    `${((100 * item.estimated_bytes) / Math.max(1, totalBytes)).toFixed(1)}%`,
     formatPeriod(item.retention_seconds),
   ]);
   return createPanel(
     'Disk use by prefix',
     createElement('p', 'muted', 'Estimated for one replica, before compression.'),
     complete ? null : createElement('p', 'warning', 'The figures are incomplete: a partition is still counting.'),
-    createTable(['Prefix', 'Streams', 'Records', 'Size', 'Share', 'History is kept'], rows, 'No streams.'),
+    createTable(
+      ['Prefix', 'Streams', 'Records', 'Size', 'Share', 'History is kept'],
+      rows,
+      complete ? 'No streams.' : 'None so far.',
+    ),
   );
 }
 

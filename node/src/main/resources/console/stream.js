@@ -73,7 +73,12 @@ function createProcessorPanel(name, stream) {
             `${formatCount(lag)} behind${waiting_reason ? `: ${formatName(waiting_reason)}` : ''}`,
             failure?.parked || waiting_reason === 'no_worker' ? 'bad' : 'warning',
           ),
-          createElement('div', 'muted small', waiting_detail),
+          createElement(
+            'div',
+            'muted small',
+            waiting_detail,
+            waiting_reason === 'parked' && failure?.auto_retry ? ' It is retried automatically.' : null,
+          ),
         )
       : createBadge('up to date', 'good'),
     failure &&
