@@ -28,8 +28,8 @@
   <build>
     <plugins>
       <plugin>
-        <!-- The order example follows every outcome, so it has a jar of its own. So has each
-             version of the conformance processor. -->
+        <!-- The order and platform examples follow every outcome, so each has a jar of its own.
+             So has each version of the conformance processor. -->
         <artifactId>maven-jar-plugin</artifactId>
         <executions>
           <execution>
@@ -37,6 +37,7 @@
             <configuration>
               <excludes>
                 <exclude>dev/surety/examples/order/**</exclude>
+                <exclude>dev/surety/examples/platform/**</exclude>
                 <exclude>dev/surety/examples/conformance/**</exclude>
               </excludes>
             </configuration>
@@ -50,6 +51,18 @@
               <classifier>order</classifier>
               <includes>
                 <include>dev/surety/examples/order/**</include>
+              </includes>
+            </configuration>
+          </execution>
+          <execution>
+            <id>platform-jar</id>
+            <goals>
+              <goal>jar</goal>
+            </goals>
+            <configuration>
+              <classifier>platform</classifier>
+              <includes>
+                <include>dev/surety/examples/platform/**</include>
               </includes>
             </configuration>
           </execution>

@@ -32,6 +32,11 @@
       <outputDirectory>examples/conformance</outputDirectory>
       <destName>version-2.jar</destName>
     </file>
+    <file>
+      <source>../examples/target/surety-examples-${project.version}-platform.jar</source>
+      <outputDirectory>examples/platform</outputDirectory>
+      <destName>platform.jar</destName>
+    </file>
   </files>
   <dependencySets>
     <dependencySet>

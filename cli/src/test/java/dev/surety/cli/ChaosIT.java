@@ -66,6 +66,23 @@ class ChaosIT {
     assertThat(report.at("/checked/fulfilled_count").asLong()).isPositive();
   }
 
+  /** No obligation of the example has a TTL, so busy cores only delay its result. */
+  @Test
+  void findsRightResultOfPlatformExample(@TempDir Path directory) throws IOException {
+    JsonNode report =
+        runChaos(
+            directory,
+            "kill_node deploy ambiguous_calls",
+            "--providers=platform",
+            "--archive=none",
+            "--duration=0s",
+            "--each-fault");
+
+    for (String count : List.of("charged_cents", "deleted_sandbox_count", "posted_review_count")) {
+      assertThat(report.path("checked").path(count).asLong()).as(count).isPositive();
+    }
+  }
+
   /** Returns the report of a run without a violation. Empty {@code faults} selects all. */
   private static JsonNode runChaos(Path directory, String faults, String... options)
       throws IOException {

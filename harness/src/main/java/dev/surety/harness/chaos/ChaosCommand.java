@@ -109,8 +109,8 @@ public final class ChaosCommand implements Callable<Integer> {
 
   @Option(
       names = "--providers",
-      paramLabel = "mock|vendor|rest",
-      description = "The wire formats to test. Default: mock.")
+      paramLabel = "mock|vendor|rest|platform",
+      description = "The wire formats to test, or the platform example. Default: mock.")
   ProviderSet providerSet = ProviderSet.MOCK;
 
   @Option(names = "--sdk", paramLabel = "LANGUAGE", description = Sdk.OPTION_DESCRIPTION)
@@ -226,6 +226,10 @@ public final class ChaosCommand implements Callable<Integer> {
     if (existing != null && !sdkName.equals(Sdk.JAVA.name())) {
       throw new ParameterException(
           spec.commandLine(), "omit --sdk: a run starts no worker for the cluster of --nodes");
+    }
+    if (providerSet == ProviderSet.PLATFORM && !sdkName.equals(Sdk.JAVA.name())) {
+      throw new ParameterException(
+          spec.commandLine(), "omit --sdk: the platform example is in Java");
     }
     if (reportFile != null && !Files.isDirectory(reportFile.toAbsolutePath().resolveSibling("."))) {
       throw new ParameterException(

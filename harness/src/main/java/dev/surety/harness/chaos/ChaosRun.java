@@ -3,6 +3,7 @@ package dev.surety.harness.chaos;
 import dev.surety.harness.check.CheckOptions;
 import dev.surety.harness.check.Checker;
 import dev.surety.harness.check.Findings;
+import dev.surety.harness.check.PlatformCheck;
 import dev.surety.harness.check.SendLog;
 import dev.surety.harness.check.Verdict;
 import dev.surety.harness.check.Violation.Kind;
@@ -42,7 +43,7 @@ final class ChaosRun {
   }
 
   Verdict execute(ChaosTarget target, FaultSchedule schedule, Path directory) throws IOException {
-    for (String provider : options.providers().listNames()) {
+    for (String provider : options.providers().listLoadedNames()) {
       target
           .getMocks()
           .updateBehavior(
@@ -79,7 +80,14 @@ final class ChaosRun {
         findings.report(Kind.UNREADABLE_STREAM, String.valueOf(e.getMessage()));
       }
       timeline.record("checking, once each stream has settled");
+      var platform = new PlatformCheck(target.getClient()::getJson, target.getMocks());
+      try {
+        platform.waitForResult(sendLog, checkOptions.settleTimeout());
+      } catch (ClusterException e) {
+        findings.report(Kind.UNREADABLE_STREAM, String.valueOf(e.getMessage()));
+      }
       Checker.check(target.getClient(), sendLog, target.getMocks(), checkOptions, findings);
+      platform.checkResult(findings);
       target.checkErasures();
       target.reportCrashes();
       timeline.record("checked");

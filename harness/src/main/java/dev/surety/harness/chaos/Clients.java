@@ -5,6 +5,7 @@ import dev.surety.harness.cluster.ClusterClient;
 import dev.surety.harness.load.AppendHistory;
 import dev.surety.harness.load.LoadGenerator;
 import dev.surety.harness.load.LoadRun;
+import dev.surety.harness.load.PlatformWorkload;
 import dev.surety.harness.load.Workload;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -37,7 +38,10 @@ final class Clients implements AutoCloseable {
     this.streamPrefix = streamPrefix;
     this.appends = appends;
     this.findings = findings;
-    workload = new ChaosWorkload(options.seed(), streamPrefix, options.providers());
+    workload =
+        options.providers() == ProviderSet.PLATFORM
+            ? new PlatformWorkload(options.seed(), streamPrefix)
+            : new ChaosWorkload(options.seed(), streamPrefix, options.providers());
   }
 
   String getStreamPrefix() {

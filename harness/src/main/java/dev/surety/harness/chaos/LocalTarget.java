@@ -9,6 +9,7 @@ import dev.surety.harness.cluster.ClusterOptions;
 import dev.surety.harness.cluster.LocalCluster;
 import dev.surety.harness.cluster.ManagedProcess;
 import dev.surety.harness.cluster.PortRange;
+import dev.surety.harness.cluster.ProcessSpec;
 import dev.surety.harness.cluster.Sdk;
 import dev.surety.harness.provider.MockProviders;
 import java.io.IOException;
@@ -75,6 +76,9 @@ final class LocalTarget implements ChaosTarget {
     if (options.providers() == ProviderSet.VENDOR) {
       unavailableFaults.put(Fault.LARGE_PAYLOADS, "the vendors take no payload of this size");
     }
+    if (options.providers() == ProviderSet.PLATFORM) {
+      installPlatformExample();
+    }
     links = new PeerLinks(cluster);
     DiskShim diskShim =
         installShim(
@@ -94,6 +98,17 @@ final class LocalTarget implements ChaosTarget {
     }
     workerFaults = new WorkerFaults(cluster.getWorkers(), timeline, findings);
     erasures = new ErasureFaults(cluster, archiveUrl, options, timeline, findings);
+  }
+
+  /** Uses the distribution's jar and providers' file, with only the mocks' port changed. */
+  private void installPlatformExample() throws IOException {
+    Path example = ProcessSpec.getHome().resolve("examples/platform");
+    cluster.addProcessors(List.of(example.resolve("platform.jar")));
+    String providers =
+        Files.readString(example.resolve("providers.yaml"))
+            .replace("\nproviders:\n", "\n")
+            .replace("http://127.0.0.1:9001", cluster.getMocks().getUrl().toString());
+    cluster.getMocks().setConfigurationEditor(yaml -> yaml + providers);
   }
 
   void setSdk(Sdk sdk) {

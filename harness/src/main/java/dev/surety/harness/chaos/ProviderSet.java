@@ -3,6 +3,7 @@ package dev.surety.harness.chaos;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.surety.harness.load.EventData;
+import dev.surety.harness.provider.PlatformMock;
 import dev.surety.harness.provider.RestMocks;
 import dev.surety.harness.provider.StandardMocks;
 import dev.surety.harness.vendor.VendorMocks;
@@ -15,7 +16,9 @@ import java.util.stream.Stream;
 enum ProviderSet {
   MOCK,
   VENDOR,
-  REST;
+  REST,
+  /** The platform example has the load, and the probes use the standard mocks. */
+  PLATFORM;
 
   private static final List<String> MOCK_NAMES =
       List.of(
@@ -27,16 +30,21 @@ enum ProviderSet {
 
   List<String> listNames() {
     return switch (this) {
-      case MOCK -> MOCK_NAMES;
+      case MOCK, PLATFORM -> MOCK_NAMES;
       case VENDOR -> VendorMocks.NAMES;
       case REST -> RestMocks.NAMES;
     };
   }
 
+  /** Returns the providers that the load calls. */
+  List<String> listLoadedNames() {
+    return this == PLATFORM ? PlatformMock.NAMES : listNames();
+  }
+
   /** Returns the mocks that faults hit. */
   List<String> listMockNames() {
-    return this == REST
-        ? Stream.concat(listNames().stream(), Stream.of(RestMocks.RESOLVER)).toList()
+    return this == REST || this == PLATFORM
+        ? Stream.concat(listLoadedNames().stream(), Stream.of(RestMocks.RESOLVER)).toList()
         : listNames();
   }
 

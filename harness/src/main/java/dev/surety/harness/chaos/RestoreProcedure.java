@@ -71,6 +71,7 @@ final class RestoreProcedure {
         new LocalCluster(
             new ClusterOptions(
                 directory, ports, nodeCount, 1, cluster.getMocks().getConfigFile(), null));
+    other.addProcessors(cluster.getAddedProcessors());
     createWitnessDirectories(other);
     other.getNodes().forEach(node -> node.getSpec().setOption("--restore-from", archiveUrl));
     other.start();

@@ -5,6 +5,7 @@ import dev.surety.harness.check.CheckOptions.OffsetRange;
 import dev.surety.harness.check.Violation.Kind;
 import dev.surety.harness.cluster.ClusterClient;
 import dev.surety.harness.cluster.Waits;
+import dev.surety.harness.load.PlatformWorkload;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -47,8 +48,12 @@ final class StreamCheck {
         new OutcomeCheck(
             stream,
             context.findings(),
-            (obligation, predecessor) ->
-                context.effects().addObligation(streamIndex, obligation, predecessor));
+            (obligation, predecessor) -> {
+              // No mock sees an event between streams. PlatformCheck verifies their sum.
+              if (!obligation.provider.equals(dev.surety.protocol.SentEvents.PROVIDER_NAME)) {
+                context.effects().addObligation(streamIndex, obligation, predecessor);
+              }
+            });
   }
 
   void checkStream() {
@@ -115,6 +120,9 @@ final class StreamCheck {
     }
     nextOffset = Math.max(nextOffset, offset) + 1;
     JsonNode event = record.path("event");
+    if (PlatformCheck.isDerivedEvent(stream, event)) {
+      return;
+    }
     String type = event.path("type").asText();
     switch (type) {
       case "surety.obligation.recorded" -> checkObligation(offset, record);
@@ -140,6 +148,9 @@ final class StreamCheck {
     obligation.inExpiryScope =
         context.options().expiryScope().contains(stream, obligation.provider, recordedAtMs);
     outcomes.addObligation(data.path("obligation_id").asText(), obligation);
+    if (PlatformWorkload.isPlatformStream(stream)) {
+      return; // PlatformCheck verifies the payloads.
+    }
     ProcessorCheck processor = processors.get(data.path("processor").asText());
     if (processor == null) {
       report(Kind.UNEXPECTED_OBLIGATION, offset, "its processor has had no event: " + data);

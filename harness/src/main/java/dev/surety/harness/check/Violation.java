@@ -47,7 +47,8 @@ public record Violation(Kind kind, String detail) {
     LOST_OUTCOME,
     NO_RECOVERY,
     PROCESS_CRASH,
-    UNEXPECTED_REPLY
+    UNEXPECTED_REPLY,
+    WRONG_RESULT
   }
 
   @Override

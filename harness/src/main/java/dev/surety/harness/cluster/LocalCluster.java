@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -43,6 +44,7 @@ public final class LocalCluster implements AutoCloseable {
   private final List<ManagedProcess> auxiliaries = new CopyOnWriteArrayList<>();
   private final Map<Integer, Integer> listenPorts = new HashMap<>();
   private final @Nullable MockProcess mocks;
+  private final List<Path> addedProcessors = new ArrayList<>();
   private Sdk sdk = Sdk.JAVA;
   private List<ManagedProcess> deferredNodes = List.of();
   private boolean closed;
@@ -313,18 +315,36 @@ public final class LocalCluster implements AutoCloseable {
     workers.forEach(worker -> worker.getSpec().setSdk(value));
   }
 
-  /** Adds a worker with default options, without starting it. */
-  public synchronized ManagedProcess addWorker() {
+  /** Makes every Java worker, also a later one, run the processors of {@code jars} too. */
+  public synchronized void addProcessors(List<Path> jars) {
+    if (!jars.isEmpty()) {
+      addedProcessors.addAll(jars);
+      workers.forEach(worker -> worker.getSpec().setOption("--processors", formatProcessors()));
+    }
+  }
+
+  public synchronized List<Path> getAddedProcessors() {
+    return List.copyOf(addedProcessors);
+  }
+
+  private String formatProcessors() {
     Path jar = options.processorsJar();
     if (jar == null) {
       jar = ProcessSpec.getHome().resolve("examples/surety-examples.jar");
     }
+    return Stream.concat(Stream.of(jar), addedProcessors.stream())
+        .map(path -> path.toAbsolutePath().toString())
+        .collect(joining(","));
+  }
+
+  /** Adds a worker with default options, without starting it. */
+  public synchronized ManagedProcess addWorker() {
     var spec =
         new ProcessSpec("worker")
             .setOption(
                 "--nodes", client.getNodeUrls().stream().map(URI::toString).collect(joining(",")))
             .setOption("--token-file", directory.getTokenFile())
-            .setOption("--processors", jar.toAbsolutePath())
+            .setOption("--processors", formatProcessors())
             .setSdk(sdk);
     Path caFile = getCaFile();
     if (caFile != null) {

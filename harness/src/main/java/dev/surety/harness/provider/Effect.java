@@ -7,7 +7,7 @@ import dev.surety.harness.digest.Digests;
  * empty, and such a number is zero.
  *
  * @param key the obligation's idempotency key, exactly as its record has it
- * @param eventId the payload's event_id
+ * @param eventId the payload's event_id, or the whole request for a {@link PlatformMock}
  * @param eventCount the payload's event_count
  * @param bodyHash a digest of the bytes, which must be the same in every send of the key
  * @param contentHash {@link #hashContent} of the request

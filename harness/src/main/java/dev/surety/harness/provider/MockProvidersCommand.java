@@ -39,6 +39,9 @@ public final class MockProvidersCommand implements Callable<Integer> {
   @Option(names = "--rest", description = "Also serve REST APIs, and a resolver of their tokens.")
   boolean rest;
 
+  @Option(names = "--platform", description = "Also serve the APIs of the platform example.")
+  boolean platform;
+
   @Option(
       names = "--tls",
       paramLabel = "DIR",
@@ -100,6 +103,9 @@ public final class MockProvidersCommand implements Callable<Integer> {
     }
     if (rest) {
       mocks.addAll(RestMocks.createAll(contexts));
+    }
+    if (platform) {
+      mocks.addAll(PlatformMock.createAll(contexts));
     }
     return mocks;
   }

@@ -143,7 +143,7 @@ final class RestMock implements ProviderMock {
         + (contract.abort() ? "abort:\n" + ("method: DELETE\n" + inquiry).indent(2) : "");
   }
 
-  private static Reply formatReply(Call call, String key, Report report) {
+  static Reply formatReply(Call call, String key, Report report) {
     boolean isSend = call == Call.SEND;
     JsonObject body = JsonObject.of("id", key, "time", report.nowMs());
     return switch (report.state()) {

@@ -29,10 +29,14 @@ public final class RestMocks {
         new RestMock(contexts.create(PAYMENTS, Behavior.BALSA), MockContract.PAYMENTS, true),
         new RestMock(contexts.create(CHAT, Behavior.BALSA), MockContract.CHAT_NO_DEADLINE, false),
         new RestMock(contexts.create(MODEL, Behavior.BALSA), REPEATABLE, true),
-        new ResolverMock(contexts.create(RESOLVER, Behavior.BALSA.withRequestsPerSecond(0))));
+        createResolver(contexts));
+  }
+
+  static ProviderMock createResolver(MockContext.Factory contexts) {
+    return new ResolverMock(contexts.create(RESOLVER, Behavior.BALSA.withRequestsPerSecond(0)));
   }
 
   public static boolean isRepeatable(String provider) {
-    return provider.equals(MODEL);
+    return provider.equals(MODEL) || provider.equals(PlatformMock.MODEL);
   }
 }
