@@ -93,9 +93,9 @@ public final class PlatformCheck {
 
   /** {@link Checker} verifies that these events are the ones that the clients have sent. */
   private void readEvents(String stream) {
-    String path = ClusterClient.getStreamPath(stream) + "/events?limit=2000&from=";
+    String path = ClusterClient.getStreamPath(stream) + "/events?from=";
     for (long offset = 0; ; ) {
-      JsonNode page = api.apply(path + offset);
+      JsonNode page = api.apply(path + offset + "&limit=2000");
       for (JsonNode record : page.path("records")) {
         offset++;
         if (!isDerivedEvent(stream, record.path("event"))) {
