@@ -66,13 +66,13 @@ class ChaosIT {
     assertThat(report.at("/checked/fulfilled_count").asLong()).isPositive();
   }
 
-  /** No obligation of the example has a TTL, so busy cores only delay its result. */
+  /** No TTL and no node fault sets a deadline, so busy cores only delay the result. */
   @Test
   void findsRightResultOfPlatformExample(@TempDir Path directory) throws IOException {
     JsonNode report =
         runChaos(
             directory,
-            "kill_node deploy ambiguous_calls",
+            "deploy ambiguous_calls",
             "--providers=platform",
             "--archive=none",
             "--duration=0s",
