@@ -25,3 +25,11 @@ Production avoided that only because it reserves behind a head only with keys, w
 - A rejected repeat cannot speak for the unanswered request, so that pair ends as `outcome_unknown`, with the rejection's code.
 - Repeats need an end of their own, since R8 waits for the last attempt to lapse and there is no key window. They stop at `doubt_timeout`.
 - `repeatable` excludes keys, lookups and aborts. Each of those resolves a timeout without a second effect, and one contract is all that had to be explored.
+
+## A result that a restore replaces
+
+With an archive, reads waited only for outcomes other than `fulfilled`, because a restore finds a fulfilled effect again by its key. A repeatable call has no key: the restored cluster calls again,
+and gets another result or a rejection. So a client could read a model's answer, by a read or by `wait=settled`, that the stream later did not have. A model tester found this by reading the code, and `RepeatableTest` showed it.
+
+Such an outcome now delays the stream's reads like an unfulfilled one, by one upload. The outcome's record does not say that its call was repeatable, and the contract may have changed since.
+So a wait with any outcome now uses the index in the stream's head, as a read does. It can therefore wait for the upload of another event's outcome in its stream.

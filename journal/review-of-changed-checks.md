@@ -41,3 +41,22 @@ A wrong guess: the simulation would detect a cleanup call for withheld work. Tha
 - Of the deleted tests and scripts, about 20 were read. The others were compared with their replacements by name.
 - Changes to fixtures, to the helper methods of tests and to the simulated workloads, other than the provider, the clients and the restore's operator.
 - `ReplayChecker`, `ArchiveModel`, and changes to tests that are new since a5a306fe, other than `FindingChecker`.
+
+## The changes since fda05257
+
+Another model, which wrote none of them, read these.
+
+| Change | Verdict |
+|---|---|
+| `PromiseChecker`: a repeatable provider's `outcome_unknown` | Too wide: any rejection excused it, also that of the first request. It now needs a second attempt too, and `RepeatableTest` has the first request's decline |
+| `ArchiveChecker`: reads of a repeatable call's result | Too wide, and it [hid a bug](repeatable-calls.md#a-result-that-a-restore-replaces). A restore may now lose no such outcome that a client has read |
+| `PromiseChecker`: repeated effects | Justified. Only a repeatable contract may repeat, and a repeat after the lane's next effect is still a violation |
+| `PromiseChecker`: `outcome_unknown` for a retried copy without keys | Justified. Its conditions are those of `RestorePolicy.discountDeclineOfCopy`. `docs/guarantees.md` lacked the case, and now has it |
+| `PromiseChecker` ignores `traceparent` | Justified, since no simulated client sends one. It does so in every seed, so it would miss one that a node adds while tracing is off |
+| `SimulatedRestoreOperator` denies one by one beside sent events | Justified: a selection could cover work that the operator has not compared. The other seeds still deny in bulk. No seed combines a bulk denial with sent events |
+| `SimulatedProcessors`: the chain skips the courier's outcomes | Justified. It copies the provider, and its payload is no event for `surety.streams`. No seed has a follow-up to a sent event's outcome |
+| `EntryCostTest` to `OverloadTest` | Stricter: exact counts of refused and stored appends, and a bound on their latency. The later refusal is the intended change |
+| `AppendParserTest`, `EventApiTest` | Follow `docs/http-api.md`. The value with a line break is now required to be dropped, and the limit is still tested one attribute above it |
+| `ReplyBodyTest` | Stricter: the sizes follow the limit of 1 MiB, and are now at it and one byte above |
+| `LeadershipTest` | Stricter: exactly four leaders, where it allowed three to five |
+| The harness's checker takes a repeatable provider's `outcome_unknown` with a code for a decline | It still requires that the provider declined and never applied the key. It cannot tell whether an earlier request was unanswered, so only the simulation and `RepeatableTest` check that |

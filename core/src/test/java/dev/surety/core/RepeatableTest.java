@@ -17,9 +17,12 @@ import dev.surety.protocol.EvidenceKind;
 import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.ObligationView;
 import dev.surety.protocol.Outcome;
+import dev.surety.protocol.PartitionRequest;
+import dev.surety.protocol.PartitionResponse;
 import dev.surety.protocol.WaitReason;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -71,6 +74,15 @@ class RepeatableTest extends EffectTestBase {
   }
 
   @Test
+  void declineOfTheFirstRequestIsFinal() {
+    startWithReplies(REPEATABLE, EVIDENCE_KIND_DECLINED);
+
+    recordObligation("s");
+
+    assertThat(getState("s")).isEqualTo("failed/declined");
+  }
+
+  @Test
   void declinedRepeatEndsAsUnknownWithItsCode() {
     startWithReplies(REPEATABLE, EVIDENCE_KIND_UNKNOWN, EVIDENCE_KIND_DECLINED);
     fixture.replyTemplate =
@@ -85,6 +97,34 @@ class RepeatableTest extends EffectTestBase {
     assertThat(getOutcome().getCode()).isEqualTo("policy");
     assertThat(getOutcome().getMessage()).endsWith("It rejected a repeat: No");
     assertThat(countCalls(CALL_KIND_SEND)).isEqualTo(2);
+  }
+
+  /** A restore that lacks the outcome repeats the call, which can give another result. */
+  @Test
+  void resultIsShownOnlyOnceItIsArchived() {
+    startWithReplies(REPEATABLE, EVIDENCE_KIND_APPLIED);
+    fixture.configure(next -> next.setArchive(ArchiveBarrierTest.BARRIER));
+    fixture.stallsCall = call -> true;
+    recordObligation("s");
+    assertThat(countCalls(CALL_KIND_SEND)).isOne();
+    fixture.uploadsStalled = true;
+    fixture.finishStalledCalls();
+
+    PartitionRequest.Builder read = PartitionRequest.newBuilder().setStream("s");
+    read.getReadBuilder().setLimit(10);
+    PartitionRequest.Builder wait = PartitionRequest.newBuilder().setStream("s");
+    wait.getWaitBuilder().addOffsetRanges(0).addOffsetRanges(1).setSettled(true).setTimeoutMs(1000);
+    List<PartitionResponse> responses = new ArrayList<>();
+    fixture.partition.handleRequest(read.build(), responses::add);
+    fixture.partition.handleRequest(wait.build(), responses::add);
+    fixture.runUntilIdle();
+    assertThat(responses).isEmpty();
+
+    fixture.uploadLog();
+    assertThat(responses)
+        .satisfiesExactlyInAnyOrder(
+            response -> assertThat(response.getRead().getRecordsCount()).isEqualTo(3),
+            response -> assertThat(response.getWait().getOutcomesCount()).isOne());
   }
 
   @Test

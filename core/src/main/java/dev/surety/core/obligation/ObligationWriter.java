@@ -150,6 +150,12 @@ public final class ObligationWriter {
     ObligationIndexes.replaceEntries(stream, offset, null);
     stream.store.delete(stream.keys.createKey(Table.OPEN_OBLIGATIONS, offset));
     unlinkObligation(stream, obligation, outcome);
+    // A restore that lacks this outcome repeats the call, which can give another result.
+    if (stream.state.hasBarrier()
+        && outcome.getKind() == OutcomeKind.OUTCOME_KIND_FULFILLED
+        && wasRepeatable(stream, obligation)) {
+      stream.delayReadsUntilArchived();
+    }
     stream.addOpenObligationCount(-1);
     StreamRecord record = stream.state.log.getStoredRecord(stream.keys, offset);
     ObligationRecorded recorded = record.getObligationRecorded();

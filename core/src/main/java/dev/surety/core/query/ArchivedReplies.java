@@ -10,7 +10,8 @@ import java.util.function.Consumer;
 
 /**
  * Delays the replies that a restore from the archive could contradict: those to an operator's
- * change or to sent events, and reads that can show an outcome other than fulfilled.
+ * change or to sent events, and reads that can show an outcome other than fulfilled or the result
+ * of a repeatable call.
  */
 final class ArchivedReplies {
   static final PartitionResponse UNCONFIRMED =
@@ -41,7 +42,7 @@ final class ArchivedReplies {
 
   static Consumer<PartitionResponse> delayReply(
       LeaderContext context, PartitionRequest request, Consumer<PartitionResponse> onResponse) {
-    // A wait has its own timeout, and waits only for its own outcomes.
+    // A wait has its own timeout, and is delayed only if it has outcomes.
     if ((request.hasAppend() && !request.getAppend().hasSent())
         || request.hasWait()
         || request.hasLateEvidence()

@@ -4,7 +4,6 @@ import dev.surety.core.leader.WakeQueue;
 import dev.surety.core.record.EventFilter;
 import dev.surety.protocol.Checkpoint;
 import dev.surety.protocol.ObligationSettled;
-import dev.surety.protocol.OutcomeKind;
 import dev.surety.protocol.PartitionResponse;
 import dev.surety.protocol.ProcessorDefinition;
 import dev.surety.protocol.StreamRecord;
@@ -40,7 +39,7 @@ final class Wait {
   long openCount;
   long outcomeCount;
 
-  /** Whether it has a record that a restore could contradict. */
+  /** Whether it has an outcome or a note. The stream's head says if a restore could change one. */
   boolean needsArchive;
 
   long reservedBytes;
@@ -100,9 +99,8 @@ final class Wait {
       if (++outcomeCount <= MAX_LISTED_COUNT) {
         settledOffsets.add(settled.getObligationOffset());
       }
-      needsArchive |= settled.getOutcome().getKind() != OutcomeKind.OUTCOME_KIND_FULFILLED;
     }
-    needsArchive |= record.hasObligationNote();
+    needsArchive |= record.hasObligationSettled() || record.hasObligationNote();
   }
 
   void addConsequence(long offset) {

@@ -178,8 +178,7 @@ public final class StreamWriter {
           .appendOutcome(keys.getStream(), record.getObligationSettled(), record.getTimeMs());
     }
     if (state.hasBarrier() && isUnfulfilledOutcome(record)) {
-      getHead().setUnfulfilledIndex(state.getEntryIndex());
-      state.setArchive(state.getArchive().toBuilder().setUnfulfilledIndex(state.getEntryIndex()));
+      delayReadsUntilArchived();
     }
     for (int index = 0; index < state.getConfiguration().getProcessorsCount(); index++) {
       ProcessorDefinition processor = state.getConfiguration().getProcessors(index);
@@ -195,6 +194,12 @@ public final class StreamWriter {
       }
     }
     return offset;
+  }
+
+  /** Makes reads of this stream wait until the archive has the entry that is being applied. */
+  public void delayReadsUntilArchived() {
+    getHead().setUnfulfilledIndex(state.getEntryIndex());
+    state.setArchive(state.getArchive().toBuilder().setUnfulfilledIndex(state.getEntryIndex()));
   }
 
   /** Replaces the fields of a record that are not part of its CloudEvent. */

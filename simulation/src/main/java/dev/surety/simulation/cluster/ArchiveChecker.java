@@ -2,7 +2,9 @@ package dev.surety.simulation.cluster;
 
 import static dev.surety.simulation.cluster.PromiseChecker.require;
 
+import dev.surety.protocol.ObligationSettled;
 import dev.surety.protocol.OutcomeKind;
+import dev.surety.protocol.ProviderDefinition;
 import dev.surety.protocol.StreamRecord;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -19,17 +21,31 @@ final class ArchiveChecker {
 
   private final Set<String> requestedKeys = new HashSet<>();
 
-  /** By stream, the last unfulfilled outcome or operator's action that a client has seen. */
+  /**
+   * By stream, the last unfulfilled or repeatable outcome or operator's action that a client has
+   * seen.
+   */
   private final Map<String, Long> reportedOffsets = new HashMap<>();
+
+  private final List<String> repeatableProviders;
+
+  ArchiveChecker(Scenario scenario) {
+    repeatableProviders =
+        scenario.providers().stream()
+            .filter(provider -> provider.getContract().getRepeatable())
+            .map(ProviderDefinition::getName)
+            .toList();
+  }
 
   void recordRequest(String idempotencyKey) {
     requestedKeys.add(idempotencyKey);
   }
 
   void recordRead(String stream, long offset, StreamRecord record) {
+    ObligationSettled settled = record.getObligationSettled();
     if (record.hasObligationSettled()
-        && record.getObligationSettled().getOutcome().getKind()
-            != OutcomeKind.OUTCOME_KIND_FULFILLED) {
+        && (settled.getOutcome().getKind() != OutcomeKind.OUTCOME_KIND_FULFILLED
+            || repeatableProviders.contains(settled.getProvider()))) {
       recordReport(stream, offset);
     }
   }

@@ -92,7 +92,7 @@ final class PromiseChecker {
   final RerunChecker reruns = new RerunChecker();
   final RestoreChecker restores = new RestoreChecker();
   final SentEventChecker sentEvents = new SentEventChecker(this);
-  final ArchiveChecker archive = new ArchiveChecker();
+  final ArchiveChecker archive;
   final ErasureChecker erasures = new ErasureChecker();
   final TrimChecker trims =
       new TrimChecker(this::getRecords, name -> deploys.counts.merge(name, 1L, Long::sum));
@@ -116,6 +116,7 @@ final class PromiseChecker {
   private int restoreCount;
 
   PromiseChecker(Scenario scenario, TimeChecker time, boolean comparesWork) {
+    archive = new ArchiveChecker(scenario);
     this.comparesWork = comparesWork;
     this.time = time;
     this.scenario = scenario;
@@ -581,7 +582,8 @@ final class PromiseChecker {
       return false;
     }
     return (contract.hasKeyRetentionMs() && !hasAmbiguousDecline)
-        || (contract.getRepeatable() && !tracked.rejected)
+        || (contract.getRepeatable()
+            && !(tracked.rejected && settled.getHistory().getAttemptCount() > 1))
         || contract.getAbort()
         || Contracts.canProveAbsenceByLookup(contract);
   }

@@ -29,6 +29,12 @@ class RepeatableMutantTest extends MutantTest {
             "inherited",
             Detector.exploreRestores("reordered")),
         new Mutant(
+            "REPEATABLE_RESULT_IS_SHOWN_UNARCHIVED",
+            "core.obligation.ObligationWriter",
+            "stream.delayReadsUntilArchived();",
+            "",
+            Detector.runTest("core.RepeatableTest#resultIsShownOnlyOnceItIsArchived")),
+        new Mutant(
             "DECLINED_REPEAT_IS_FINAL",
             "core.effect.EvidenceRules",
             "(evidence.getAttemptOnly() || contract.getRepeatable())",
