@@ -52,3 +52,8 @@ One run each, on 12 cores of a machine that other work shared.
 The load average was about 100, and the runs were too short to warm up, so the cost on idle machines is not known.
 
 `surety chaos` had no violation in three runs: five replicas in three zones with lost and old disks (22,881 acknowledged events), three replicas with three lost zones (74,436), and five nodes through restores, images and reboots (58,384).
+
+## An independent test
+
+A model tester that wrote none of this ran `repro/wait_history.py` with `FAULT_SEED` 1 and 2, at a load average of about 200 on 32 cores. Neither run had a violation:
+32,753 events, 131,418 effects, 37,186 completed waits, 29,474 state reads and 407 kept timers. Its provider has idempotency keys, and no node is paused or cut off in it.

@@ -60,3 +60,4 @@ Another model, which wrote none of them, read these.
 | `ReplyBodyTest` | Stricter: the sizes follow the limit of 1 MiB, and are now at it and one byte above |
 | `LeadershipTest` | Stricter: exactly four leaders, where it allowed three to five |
 | The harness's checker takes a repeatable provider's `outcome_unknown` with a code for a decline | It still requires that the provider declined and never applied the key. It cannot tell whether an earlier request was unanswered, so only the simulation and `RepeatableTest` check that |
+| `OperatorApiTest.keepsStreamNamesOutOfMetrics` ignores `surety_top_stream_` | Justified: `docs/monitoring.md` names these series as the only ones with streams. Every other line is still checked |
