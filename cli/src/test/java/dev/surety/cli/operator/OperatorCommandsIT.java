@@ -225,7 +225,7 @@ class OperatorCommandsIT {
   void setsARetentionOnlyAfterAConfirmation() throws Exception {
     writeFile("note.json", "{\"id\":\"1\",\"type\":\"noted\"}");
     runCommand("append short-1 note.json");
-    assertFailure("streams retention 1s --prefix short-", "cannot be undone");
+    assertUnconfirmed("streams retention 1s --prefix short-", "cannot be undone");
     assertFailure("streams retention 1d --deduplication 1h --yes", "must not be shorter");
     assertFailure("streams retention 0s --yes", "at least 1s");
     assertThat(runCommand("streams retention --json")).contains("\"rules\":[]");
@@ -238,7 +238,7 @@ class OperatorCommandsIT {
     assertThat(runCommand("read short-1")).isEmpty();
     assertFailure("read short-1 --json", "starts at offset 1");
     runCommand("streams retention off --prefix short-kept-");
-    assertFailure("streams retention --remove --prefix short-kept-", "older than 1s");
+    assertUnconfirmed("streams retention --remove --prefix short-kept-", "older than 1s");
     assertThat(runCommand("streams retention --remove --prefix short-")).doesNotContain("2d");
   }
 
@@ -376,6 +376,12 @@ class OperatorCommandsIT {
     Result result = runCommand(arguments, "/dev/null");
     assertThat(result.errors).contains(expectedError).hasLineCount(1);
     assertThat(result.exitCode).isEqualTo(1);
+  }
+
+  private void assertUnconfirmed(String arguments, String expectedWarning) throws Exception {
+    Result result = runCommand(arguments, "/dev/null");
+    assertThat(result.errors).contains(expectedWarning, "confirm with --yes");
+    assertThat(result.exitCode).isEqualTo(2);
   }
 
   private String waitForOutput(String arguments, String expectedText) throws Exception {

@@ -20,7 +20,7 @@ public final class PurgeRunner {
     }
     isWaiting = true;
     // Deletions are applied faster than they are written, and a full write queue stops the log.
-    if (context.state().store.isWriting() || context.batcher().hasFullBatch()) {
+    if (context.state().isWriting() || context.batcher().hasFullBatch()) {
       scheduleNextStep();
     } else {
       context

@@ -181,7 +181,7 @@ public final class DeferredEntries {
   }
 
   private long getChangeCount() {
-    return machine.getState().store.getChangeCount();
+    return machine.getState().getChangeCount();
   }
 
   private long getAppliedIndex() {

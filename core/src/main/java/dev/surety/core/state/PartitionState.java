@@ -347,6 +347,15 @@ public final class PartitionState {
   }
 
   /** Returns how many keys were read from the base store so far. */
+  public long getChangeCount() {
+    return store.getChangeCount();
+  }
+
+  /** Whether the base store has changes that it has not written yet. */
+  public boolean isWriting() {
+    return store.isWriting();
+  }
+
   public long getBaseReadCount() {
     return store.getBaseReadCount();
   }

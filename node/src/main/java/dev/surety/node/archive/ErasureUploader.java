@@ -5,7 +5,7 @@ import dev.surety.archive.proto.Base;
 import dev.surety.core.metadata.Groups;
 import dev.surety.core.metadata.PurgeRounds;
 import dev.surety.node.Replica;
-import dev.surety.node.erasure.PurgedReplica;
+import dev.surety.node.partition.PurgedReplica;
 import dev.surety.protocol.ArchiveSettings;
 import dev.surety.protocol.Erasure;
 import dev.surety.protocol.ErasurePage;

@@ -5,6 +5,7 @@ import dev.surety.node.Replica;
 import dev.surety.node.RequestRouter;
 import dev.surety.node.cluster.ClusterView;
 import dev.surety.node.cluster.ReplicaSet;
+import dev.surety.node.partition.PurgedReplica;
 import dev.surety.node.storage.CorruptStateException;
 import dev.surety.node.storage.DataDirectory;
 import dev.surety.node.storage.DiskMonitor;

@@ -1,6 +1,7 @@
 package dev.surety.node.erasure;
 
 import dev.surety.core.metadata.Groups;
+import dev.surety.node.partition.PurgedReplica;
 import dev.surety.node.storage.StoreRewriter;
 import dev.surety.protocol.PartitionRequest;
 import dev.surety.protocol.ReplicaStatus;

@@ -9,7 +9,6 @@ import dev.surety.core.port.LanePriority;
 import dev.surety.core.port.LeaderLog;
 import dev.surety.core.state.RetentionPolicy;
 import dev.surety.node.ScrubbedReplica;
-import dev.surety.node.erasure.PurgedReplica;
 import dev.surety.node.storage.CorruptStateException;
 import dev.surety.node.storage.RocksResources;
 import dev.surety.node.storage.RocksStore;

@@ -1,4 +1,4 @@
-package dev.surety.node.erasure;
+package dev.surety.node.partition;
 
 import dev.surety.node.storage.StoreRewriter;
 import dev.surety.protocol.Erasure;
