@@ -129,7 +129,9 @@ class DeliveryRun:
             error = raised
         runner.progress_count += 1
         if not self.is_abandoned:
-            self._finish_delivery(_describe_error(error) if error else "", out_of_memory=isinstance(error, MemoryError))
+            self._finish_delivery(
+                "" if error is None else _describe_error(error), out_of_memory=isinstance(error, MemoryError)
+            )
             return
         host = (self._processor.id, self.delivery.stream)
         runner.abandoned_counts[host] -= 1
