@@ -41,7 +41,16 @@ These are µs of CPU time, each the median of three, on a shared machine with a 
 
 The example worker takes 0.4 s of CPU time to start.
 
+`surety bench deploy-production --sdk python` ran once for each row, with priority on that machine at a load of 120 to 240. Neither had a violation or a refused append. The load differed between the runs, so they do not
+show which count is better, and the default stays 8.
+
+| Workers | `resume_p50_ms` | `resume_p99_ms` | CPU seconds of all workers | Of all nodes |
+|---|---|---|---|---|
+| 8 | 3,793 | 6,473 | 34 | 34 |
+| 12 | 4,856 | 8,395 | 45 | 45 |
+
 ## Fault runs
 | `surety chaos --sdk python` | Events | Obligations | Violations |
 |---|---|---|---|
 | `--seed 7 --duration 1m` | 19,250 | 10,047 | 0 |
+| `--seed 3 --duration 30s --archive none --providers rest` | 28,888 | 15,648 | 0 |
