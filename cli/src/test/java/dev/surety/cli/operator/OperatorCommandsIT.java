@@ -225,9 +225,9 @@ class OperatorCommandsIT {
   void setsARetentionOnlyAfterAConfirmation() throws Exception {
     writeFile("note.json", "{\"id\":\"1\",\"type\":\"noted\"}");
     runCommand("append short-1 note.json");
-    assertUnconfirmed("streams retention 1s --prefix short-", "cannot be undone");
-    assertFailure("streams retention 1d --deduplication 1h --yes", "must not be shorter");
-    assertFailure("streams retention 0s --yes", "at least 1s");
+    assertUsageError("streams retention 1s --prefix short-", "cannot be undone");
+    assertUsageError("streams retention 1d --deduplication 1h --yes", "must not be shorter");
+    assertUsageError("streams retention 0s --yes", "at least 1s");
     assertThat(runCommand("streams retention --json")).contains("\"rules\":[]");
     assertThat(runCommand("streams storage")).containsPattern("short- +1 +1 +0.00 +forever");
 
@@ -238,7 +238,7 @@ class OperatorCommandsIT {
     assertThat(runCommand("read short-1")).isEmpty();
     assertFailure("read short-1 --json", "starts at offset 1");
     runCommand("streams retention off --prefix short-kept-");
-    assertUnconfirmed("streams retention --remove --prefix short-kept-", "older than 1s");
+    assertUsageError("streams retention --remove --prefix short-kept-", "older than 1s");
     assertThat(runCommand("streams retention --remove --prefix short-")).doesNotContain("2d");
   }
 
@@ -378,9 +378,9 @@ class OperatorCommandsIT {
     assertThat(result.exitCode).isEqualTo(1);
   }
 
-  private void assertUnconfirmed(String arguments, String expectedWarning) throws Exception {
+  private void assertUsageError(String arguments, String expectedError) throws Exception {
     Result result = runCommand(arguments, "/dev/null");
-    assertThat(result.errors).contains(expectedWarning, "confirm with --yes");
+    assertThat(result.errors).contains(expectedError).hasLineCount(2);
     assertThat(result.exitCode).isEqualTo(2);
   }
 

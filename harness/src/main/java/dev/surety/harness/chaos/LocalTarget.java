@@ -75,7 +75,8 @@ final class LocalTarget implements ChaosTarget {
         .forEach(node -> node.getSpec().setDescriptorLimit(ClientFaults.DESCRIPTOR_LIMIT));
     if (options.providers() == ProviderSet.VENDOR) {
       unavailableFaults.put(Fault.LARGE_PAYLOADS, "the vendors take no payload of this size");
-      unavailableFaults.put(Fault.ERASE_STREAM, "the vendor mocks do not log the stream of an effect");
+      unavailableFaults.put(
+          Fault.ERASE_STREAM, "the vendor mocks do not log the stream of an effect");
     }
     if (options.providers() == ProviderSet.PLATFORM) {
       installPlatformExample();
