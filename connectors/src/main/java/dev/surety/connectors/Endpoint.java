@@ -183,6 +183,10 @@ record Endpoint(
 
   /** The errors do not quote {@code text}, which may hold a password. */
   private static URI parseUrl(String text) {
+    if (text.contains("{")) {
+      throw new ConfigurationException(
+          "invalid URL: it takes no placeholder. An operation's path, or for a resolver the account, is appended to it");
+    }
     URI url;
     try {
       url = URI.create(new URI(text).toASCIIString());

@@ -132,8 +132,33 @@ final class YamlMapping {
     NodeTuple entry = entries.get(key);
     return entry != null && entry.getValueNode() instanceof MappingNode
         ? Optional.of(getMapping(key).toJson(maxDepth - 1))
-            .map(json -> evaluateAt(key, () -> parser.apply(json.toString())))
+            .map(json -> parseMapping(key, entry, json, parser))
         : parseValue(key, parser);
+  }
+
+  private <T> T parseMapping(
+      String key, NodeTuple entry, ObjectNode json, Function<String, T> parser) {
+    try {
+      return parser.apply(json.toString());
+    } catch (IllegalArgumentException e) {
+      String problem = String.valueOf(e.getMessage());
+      throw createError(findLine(entry, problem), getPath(key), problem);
+    }
+  }
+
+  /** Returns the line of the deepest key below {@code entry} in the path that starts a problem. */
+  private static int findLine(NodeTuple entry, String problem) {
+    if (entry.getValueNode() instanceof MappingNode mapping) {
+      for (NodeTuple child : mapping.getValue()) {
+        String key = ((ScalarNode) child.getKeyNode()).getValue();
+        if (problem.startsWith(key + '.')) {
+          return findLine(child, problem.substring(key.length() + 1));
+        } else if (problem.startsWith(key + ':') || problem.startsWith(key + '[')) {
+          return getKeyLine(child);
+        }
+      }
+    }
+    return getKeyLine(entry);
   }
 
   private ObjectNode toJson(int remainingDepth) {

@@ -212,6 +212,7 @@ class RestConnectorTest {
           $LIFETIME | $POST, headers: {Authorization: Bearer abc} | expected {token}
           $LIFETIME | $POST, headers: {A: {key}} | Quote a value
           $LIFETIME | $GET '/{tagret}' | default.path: unknown placeholder {tagret}
+          $LIFETIME | $GET '/${target}' | expected {target} without "$"
           $LIFETIME | $GET '/{target' | belongs to no placeholder
           $LIFETIME | $GET '{target}/a' | expected one "/" at the start
           $LIFETIME | $GET '//{target}' | expected one "/" at the start
@@ -233,6 +234,39 @@ class RestConnectorTest {
     assertThatThrownBy(() -> fixture.configure(entries))
         .isInstanceOf(ConfigurationException.class)
         .hasMessageContainingAll("line 1: providers.p", message);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          method: POST | method: post | line 9: providers.p.operations: charge.method
+          statuses: [201] | status: [201] | line 12: providers.p.operations: charge.success.status
+          [201] | [201, 500] | line 12: providers.p.operations: charge.success.statuses[1]
+          path: /b | body: json | line 8: providers.p.operations: charge.path: is required
+          :1/api | :1/{account} | line 4: providers.p.url: invalid URL: it takes no placeholder
+          """)
+  void reportsTheLineOfANestedKey(String original, String replacement, String message) {
+    String yaml =
+        """
+        providers:
+          p:
+            connector: rest
+            url: http://127.0.0.1:1/api
+            contract: {request_lifetime: 1m}
+            operations:
+              char: {method: PUT, path: /a, success: {statuses: [200]}}
+              charge:
+                method: POST
+                path: /b
+                success:
+                  statuses: [201]
+        """
+            .replace(original, replacement);
+
+    assertThatThrownBy(() -> ProviderConfiguration.parse(yaml, REGISTRY))
+        .hasMessageStartingWith(message);
   }
 
   @Test

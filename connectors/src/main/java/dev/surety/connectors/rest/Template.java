@@ -37,6 +37,11 @@ record Template(List<String> literals, List<String> placeholders) {
             "unknown placeholder {%s}, expected payload.FIELD or one of %s"
                 .formatted(name, new TreeSet<>(NAMES)));
       }
+      if (text.startsWith("$", matcher.start() - 1)) {
+        throw new IllegalArgumentException(
+            "expected {%s} without \"$\", which would be sent. In a path, write a literal one as %%24"
+                .formatted(name));
+      }
       literals.add(text.substring(index, matcher.start()));
       placeholders.add(name);
       index = matcher.end();
