@@ -72,6 +72,7 @@ class RetentionApiTest extends NodeTestBase {
           {"prefix":"bad","retention_seconds":60,"deduplication_seconds":59} | at least the retention
           {"prefix":"bad","deduplication_seconds":60}                        | at least the retention
           {"prefx":"bad","retention_seconds":60}                             | only the fields
+          {"prefix":"bad*"}                                                  | not a pattern
           {"prefix":7,"retention_seconds":60}                                | prefix
           """)
   void refusesAnInvalidRule(String body, String expectedText) throws Exception {

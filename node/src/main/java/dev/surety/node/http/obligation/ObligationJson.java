@@ -137,14 +137,18 @@ public final class ObligationJson {
         json, "retry_after_ms", evidence.hasRetryAfterMs(), evidence.getRetryAfterMs());
   }
 
+  /** Returns the cause that the last call reported, or else the usual causes. */
   private static String describeMisconfiguration(AttemptHistory history) {
+    String usualCauses =
+        " Check the credentials and the URL, and that an http provider declares success"
+            + " (protocol, statuses or pointer) and lookup_retention.";
     if (history.getEvidenceCount() == 0) {
-      return "";
+      return usualCauses;
     }
     Evidence last = history.getEvidenceList().getLast();
     return last.getKind() == EvidenceKind.EVIDENCE_KIND_MISCONFIGURED || last.getMisconfigured()
         ? " The last call reported: " + last.getMessage()
-        : "";
+        : usualCauses;
   }
 
   private static String describeWait(ObligationView view) {
@@ -177,8 +181,6 @@ public final class ObligationJson {
           "Calls to "
               + provider
               + " wait until its configuration is corrected, as with `surety providers apply`."
-              + " Check the credentials and the URL, and that an http provider declares success"
-              + " (protocol, statuses or pointer) and lookup_retention."
               + describeMisconfiguration(view.getOpen().getHistory());
       case WAIT_REASON_REFUSED ->
           "The request is refused by "

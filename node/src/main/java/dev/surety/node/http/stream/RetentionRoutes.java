@@ -60,11 +60,22 @@ public final class RetentionRoutes {
         fields -> {
           RetentionRule.Builder rule =
               RetentionRule.newBuilder()
-                  .setPrefix(fields.getText("prefix"))
+                  .setPrefix(parsePrefix(fields))
                   .setRetentionMs(parsePeriodMs(fields, "retention_seconds"))
                   .setDeduplicationMs(parsePeriodMs(fields, "deduplication_seconds"));
           changeRules(exchange, MetadataCommand.newBuilder().setSetRetentionRule(rule));
         });
+  }
+
+  /** An exception such as "audit-*" would match no stream, and so keep nothing. */
+  private static String parsePrefix(RequestFields fields) {
+    String prefix = fields.getText("prefix");
+    if (prefix.endsWith("*")) {
+      throw new ApiException(
+          400,
+          "prefix: expected the start of a stream name, not a pattern. Remove the final \"*\"");
+    }
+    return prefix;
   }
 
   private void removeRule(Exchange exchange) {
