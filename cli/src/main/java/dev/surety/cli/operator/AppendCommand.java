@@ -87,7 +87,8 @@ public final class AppendCommand extends EventFileCommand {
                   createColumn("PROVIDER", "provider"),
                   createColumn("TARGET", "target"),
                   createColumn("OUTCOME", "outcome"),
-                  createColumn("REASON", "reason")));
+                  createColumn("REASON", "reason"),
+                  createColumn("CODE", "code")));
         });
     if (outcomes.size() < outcomeCount) {
       output.printNotice(
@@ -102,10 +103,12 @@ public final class AppendCommand extends EventFileCommand {
               .asText(
                   "pending processors: %s, open obligations: %d"
                       .formatted(result.pendingProcessors(), result.openObligationCount()));
+      String remedy =
+          result.status().equals("unknown") ? "" : ". Running the command again waits again";
       throw new IOException(
           TerminalText.neutralizeText(
-              "The events are stored, but the wait has ended as %s (%s). Running the command again waits again"
-                  .formatted(result.status(), cause)));
+              "The events are stored, but the wait has ended as %s (%s)%s"
+                  .formatted(result.status(), cause, remedy)));
     }
   }
 }

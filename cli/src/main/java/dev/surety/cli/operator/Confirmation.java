@@ -22,7 +22,8 @@ final class Confirmation {
     }
     String answer = console.readLine("%s%nType %s to continue: ", warning, expectedAnswer);
     if (!expectedAnswer.equals(answer)) {
-      throw new IOException("the answer differs, so nothing was changed");
+      throw new IOException(
+          "expected the answer \"%s\", so nothing was changed".formatted(expectedAnswer));
     }
   }
 }

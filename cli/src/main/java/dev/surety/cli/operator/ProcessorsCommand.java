@@ -341,8 +341,10 @@ public final class ProcessorsCommand {
               stream,
               List.of(
                   createColumn("Stream", "stream"),
+                  createColumn("First offset", "first_offset"),
                   createColumn("Next offset", "next_offset"),
-                  createColumn("Open obligations", "open_obligation_count")));
+                  createColumn("Open obligations", "open_obligation_count"),
+                  createColumn("Trim blocker", "trim_blocker")));
           output.printSection(
               stream.path("processors"),
               List.of(

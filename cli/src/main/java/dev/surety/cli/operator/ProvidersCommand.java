@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -214,11 +215,15 @@ public final class ProvidersCommand {
     }
     if (dryRun) {
       connection.runQuery(
-          (client, output) ->
-              output.printTable(
-                  client.getAdmin().previewConfiguration(yaml).path("changes").iterator(),
-                  CHANGE_COLUMNS,
-                  "No changes"));
+          (client, output) -> {
+            Stream<JsonNode> changes =
+                client.getAdmin().previewConfiguration(yaml).path("changes").valueStream();
+            output.printTable(
+                (output.isJson() ? changes : changes.flatMap(NestedChanges::splitChange))
+                    .iterator(),
+                CHANGE_COLUMNS,
+                "No changes");
+          });
       return;
     }
     connection.runCommand(

@@ -8,9 +8,11 @@ import dev.surety.client.SuretyClient;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -142,12 +144,12 @@ final class RetentionCommand implements Callable<Integer> {
                 + " longer prefix has a rule. That cannot be undone, and those streams can no longer be rebuilt"
                 + " or rerun.")
             .formatted(
-                formatPeriod(retentionSeconds),
+                spellPeriod(retentionSeconds),
                 getPrefix().isEmpty() ? "" : " that starts with \"" + getPrefix() + "\"");
     if (deduplicationSeconds > 0) {
       warning +=
           " An append that is repeated after %s is a new event."
-              .formatted(formatPeriod(deduplicationSeconds));
+              .formatted(spellPeriod(deduplicationSeconds));
     }
     confirmation.requireAnswer(connection, warning, "delete");
   }
@@ -216,14 +218,22 @@ final class RetentionCommand implements Callable<Integer> {
     return period;
   }
 
+  /** Names the unit in full, because a user who types 6m can mean months. */
+  static String spellPeriod(long seconds) {
+    ChronoUnit unit = selectUnit(seconds);
+    long count = seconds / unit.getDuration().toSeconds();
+    String plural = unit.name().toLowerCase(Locale.ROOT);
+    return count + " " + (count == 1 ? plural.substring(0, plural.length() - 1) : plural);
+  }
+
   private static String formatPeriod(long seconds) {
-    long[] unitSeconds = {86_400, 3_600, 60, 1};
-    int index = 0;
-    while (seconds % unitSeconds[index] != 0) {
-      index++;
-    }
-    return seconds == 0
-        ? "forever"
-        : String.format(Locale.ROOT, "%d%c", seconds / unitSeconds[index], "dhms".charAt(index));
+    return seconds == 0 ? "forever" : spellPeriod(seconds).replaceFirst(" (.).*", "$1");
+  }
+
+  private static ChronoUnit selectUnit(long seconds) {
+    return Stream.of(ChronoUnit.DAYS, ChronoUnit.HOURS, ChronoUnit.MINUTES)
+        .filter(unit -> seconds % unit.getDuration().toSeconds() == 0)
+        .findFirst()
+        .orElse(ChronoUnit.SECONDS);
   }
 }

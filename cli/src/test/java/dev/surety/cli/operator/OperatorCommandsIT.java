@@ -238,7 +238,7 @@ class OperatorCommandsIT {
     assertThat(runCommand("read short-1")).isEmpty();
     assertFailure("read short-1 --json", "starts at offset 1");
     runCommand("streams retention off --prefix short-kept-");
-    assertUsageError("streams retention --remove --prefix short-kept-", "older than 1s");
+    assertUsageError("streams retention --remove --prefix short-kept-", "older than 1 second");
     assertThat(runCommand("streams retention --remove --prefix short-")).doesNotContain("2d");
   }
 
