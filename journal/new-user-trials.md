@@ -72,3 +72,39 @@ configuration, token files or the authority's file.
 
 Each `command` of `cluster.json` was run from `/` with only `PATH` set. A node was ready in 1.9 to 2.8 s after a SIGKILL, after its directory
 was deleted or emptied (each node in turn), and after a SIGKILL of every process. The stream and the processor's count were exact each time.
+
+## Release 0.4.0: hotel bookings
+
+A model tester that had read only the README and `docs/` of the unpacked archive built bookings with a wait list in TypeScript, on three nodes over
+loopback and against its own mocks. Both processors compiled and ran at the first try.
+
+| Used | Result |
+|---|---|
+| `rest` with a deposit and a refund, and tokens that expired after 6 s | A decline had its code. At the one count, after 13 bookings, the mock had 6 deposits, each once, and had refused no token. One reply was dropped on purpose |
+| A `repeatable` call | A result of 900 KB arrived. One of 3 MB was abridged and parked its stream, with an error that named `abridgedResult` |
+| `sendEvent` in both directions, waits, `min_offset` | The waiting guest got the room after a cancellation |
+| Imports with and without `--keep-timers`, `timers list`, `timers restore` | As documented |
+| A collector mock | It got `append`, `process`, `obligation` and `send` spans. Their parents were not checked |
+| A canary at 25% that threw for some events | It parked 5 streams. Within 3 s of `abort` 4 had continued, and the fifth by the next look |
+| `streams retention 5s`, `streams storage` | 1,050 of 1,062 records went. The rest were behind open obligations and parked streams |
+| Erasing three guests | No node's file had the two that had sent no event. The third's name stayed in the hotel's state |
+
+It also tried 32 changed configuration files and about 40 wrong options and parameters. Most got a message that named the cause.
+
+| Stumble, worst first | Fix |
+|---|---|
+| A retention rule for `guest-*` was accepted and matched nothing. As an `off` exception, it would have let a shorter prefix delete the history | A final `*` is refused |
+| `/v1/guests/${target}` was accepted, and would have sent a `$` before the id | It is refused |
+| The confirmation of `streams retention 6m` said "6m", which reads as months | It says "6 minutes" |
+| Every error inside an operation had the line of `operations:` | It has the line of its key |
+| `providers apply --dry-run` printed all operations twice, as JSON in one row, for one changed path | One row for each key that differs |
+| A misspelt operation was explained with "Check the credentials and the URL" | The hint appears only if no call has reported a cause |
+| No table showed why a stream is not trimmed, or a decline's code after `append --wait` | `processors status` and `append` do |
+| A wait that ended as `unknown` advised running it again | The advice is gone there |
+| `{account}` in a resolver's URL gave "Illegal character in path at index 30" | The error says that the account is appended |
+| `y` at a confirmation gave "the answer differs" | The error names the expected answer |
+| `streams storage` showed 0.43 MiB for a prefix with two results of 1.2 MB together | It samples. `retention.md` states the limit |
+| `erasure.md` promised that no file has the name, and advised erasing the hotel too | It names the exception, and advises ids |
+| `typescript.md` did not list an outcome's fields | It does |
+| `timers list --processor gest` prints "No timers", `/guests/:target` is a literal path, and a dry run accepts a secret that no node has | Not changed: each is valid input |
+| `processors promote` succeeds while the new version has no worker | Not changed. Its answer says that the highest version with a worker runs |
