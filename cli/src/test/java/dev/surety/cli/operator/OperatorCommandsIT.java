@@ -187,7 +187,7 @@ class OperatorCommandsIT {
         .contains("CHANGED");
     assertThat(runCommand("providers apply --dry-run changed.yaml"))
         .hasLineCount(2)
-        .containsPattern("chat +replace +accounts.exported .*EXPORTED.*CHANGED");
+        .containsPattern("chat +replace +accounts.exported.token .*EXPORTED.*CHANGED");
     assertThat(runCommand("providers export")).isEqualTo(exported);
     runCommand("providers remove-account chat exported");
   }
