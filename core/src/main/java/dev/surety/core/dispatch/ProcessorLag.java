@@ -31,8 +31,11 @@ final class ProcessorLag {
             .max()
             .orElse(0);
     RolloutCounts rollout = RolloutCounters.findCounts(context.state(), queue.processorId);
-    return ProcessorStatistics.newBuilder()
-        .setRollout(rollout != null ? rollout : RolloutCounts.getDefaultInstance())
+    ProcessorStatistics.Builder statistics = ProcessorStatistics.newBuilder();
+    if (rollout != null) {
+      statistics.setRollout(rollout);
+    }
+    return statistics
         .setBehindHostCount(queue.hostCount)
         .setParkedHostCount(queue.parkedHosts.getCount())
         .setLagMs(lagMs)
