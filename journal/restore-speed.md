@@ -8,8 +8,10 @@
 | Also one read of the log before the fence instead of two, and parsing without copies | 10 GB | A node ran out of heap | | Idle |
 | Also copied queue entries, and a base after a quarter of the size in log | 1.6 GB, 768 MiB of heap | 81,922 | 13.8 GB | Shared, with a load of 100 |
 | The same | 10 GB | **171,991** | 67.5 GB | The host withheld 2,183 s, against 3,495 s of CPU time |
+| Also all bases downloaded together, and verified while the log is read | 10 GB | **66,592** | 66.6 GB | The host withheld 40 s, against 2,688 s |
 
-Each is one run, without a violation. The three that finished lost at most 87 ms of appends, and left nothing for an operator. No change was measured alone, and neither was the first, serial version.
+The last two rows do not separate that change from the quieter host, which probably explains most of the difference.
+Each is one run, without a violation. The four that finished lost at most 87 ms of appends, and left nothing for an operator. No change was measured alone, and neither was the first, serial version.
 
 ## A wrong guess
 Parsing without copies made each queued entry retain its whole object of up to 8 MiB, while the queue counted only the entry. The queue now holds copies.
@@ -30,5 +32,5 @@ With a quarter, it applies an eighth. Compaction rewrites most files between two
 
 ## Not tried
 - Verifying on all nodes, each with what it downloads anyway. The fence would then have to wait for all of them.
-- Downloading one partition while another is synced, applied and verified.
+- Applying one partition while another is downloaded.
 - Bases of one node's groups at the same time, so that less log is read.

@@ -1,7 +1,18 @@
 # Where the time goes in the main job
 
-**The cores are busy.** `deploy-production` resumes 99% of its 50,000 streams in 2.9 s, which is 2.5 times the limit of 1.15 s and 0.55 times release 0.3.0.
+**The cores are busy.** At `415c31af`, `deploy-production` resumes 99% of its 50,000 streams in 2.9 s, which is 2.5 times the limit of 1.15 s and 0.55 times release 0.3.0.
 Until 90% have resumed, the cluster's cores are 91% busy, and the tail after that is 4% of the time. So each stream still has to cost less CPU time.
+
+## The latest runs
+The sections below describe `415c31af`. Since then, the default permit limit [grows faster](zone-loss.md#calls-that-lag-commits). Milliseconds, in alternating runs on the same machine type:
+
+| Commit | `resume_p99_ms` | CPU seconds: nodes, workers | 0.3.0 | Ratio | With `--archive` |
+|---|---|---|---|---|---|
+| `794cd8a7` | 2,480 | 19.9, 7.4 | 4,791 | 0.52 | |
+| `9f249cae`, with 14 to 23 s withheld by the host | 3,927 | 31.9, 10.8 | 5,957 | 0.66 | 3,338 |
+| `9f249cae` | 2,605 | 21.4, 8.0 | 5,699 | 0.46 | 3,185 |
+
+The medians' ratio is 0.46, and the median of the ratios 0.52. Both reach the floor of 0.55, and the worst pair misses it.
 
 ## Method
 The full size, on an otherwise idle virtual machine with 32 AMD EPYC vCPUs, 128 GiB and one ext4 virtual disk. Three nodes with 12 partitions and two workers share 12 cores, and

@@ -1,0 +1,86 @@
+# 100 times Balsa, and the archive's cost
+
+Unless stated, a figure is one run on an otherwise idle machine with 32 AMD EPYC vCPUs. Runs of one build differ by 10 to 30% there, so only large effects show.
+Profiles are from async-profiler on a busy 32-vCPU Intel machine. [summarize.py](experiments/zone-loss/summarize.py) prints a report's main figures.
+
+## The bottleneck at 42,000 events/s
+`zone-loss --rate 42000 --cluster-cores 0-23 --load-cores 24-31`: 6M streams on six nodes with 4 cores each, which is half of the target's cores. **These runs skipped the checker.**
+
+| Variant | Steady append p50, p99, ms | Resume p99: deploy, zone, s | Final backlog, s | The loops of one node, % of a core |
+|---|---|---|---|---|
+| Two event loops, the old default for 4 cores. Phases of 30 s | 968, 6,550 | 10.8, 20.5 | 26 | 85, 84 |
+| HTTP on the two standby loops, and 2 GiB for RocksDB. The host withheld 254 s | 2,388, 9,618 | 19.6, 28.4 | 29 | 48, 38, 60, 59 |
+| **Four event loops** | 22, 272 | 7.2, 7.3 | 7.7 | 61, 54, 53, 48 |
+
+I expected the permit issuer or the uploads to be the limit. Both guesses were wrong: the issuer's thread used at most 9% of a core, and the uploader 4%.
+Two loops were saturated while a quarter of the cores was idle, so a node now has one loop for each core, up to four. The second row is inconclusive, and was not kept.
+
+The limit is now CPU time: 21.5 cores, or 510 µs for an event. Shares of the nodes at 21,000 events/s:
+
+| Work | Share |
+|---|---|
+| Event loops. Reading heads from RocksDB is 3 points of it | 57% |
+| Compaction, flushes and memtables | 15% |
+| Peer network and log | 13% |
+| Compiler and collector | 6% |
+| Scrub and snapshot verification | 4% |
+| Archive threads | 3% |
+| Permit thread | 1% |
+
+First requests have a p99 of 5 to 8 s without any fault. An ambiguous call blocks its lane for seconds, and by calculation the busiest streams' chat lanes are near their limit:
+each gets 3 effects a second, and without keys each effect waits for an upload. I did not separate those causes.
+
+A stopped node is killed by its own timer after about 16 s, and its ports then refuse connections. So its role binds them again, to keep the zone silent.
+
+## The archive's 30% of throughput
+The profile showed only about 8% for the archive, so I looked for throttles.
+
+| Step | Events/s | For each CPU second | Of the plain run |
+|---|---|---|---|
+| Before, with 30 s holds | 25,196 | | 0.70 |
+| Admission ignores two upload intervals of lag. A commit reserves while its provider's queue is under half a second of calls, and not only while it is empty | 28,243 | 2,696 | 0.70 of 40,257 |
+| Also: a new lane waits for its upload without a first reconciliation, the permit limit grows faster, and the search allows for the archive's delay | 34,974 | 3,037 | |
+| The same at a later commit, with 20 s holds | 33,547 | 3,078 | **0.86** of 39,067 |
+
+**Much of the gain is the harness's.** A 6 s probe allowed a backlog of 0.24 s, and counted the constant wait for an upload as one. In the second row, probes that completed 30,500 to 33,700 events/s failed for that.
+Probes now allow 0.12 s more, and the rule for a hold is unchanged. The product's changes were not measured one by one.
+The price of the longer queue is that a restore can doubt another half second of a provider's calls.
+
+In `deploy-production --archive`, the first step gave 3,534 ms against 4,195, and the others 3,356, 3,338 and 3,185. The last is **580 ms over its plain run, which misses the floor of 500.**
+The first effect comes 250 ms later, and the nodes use 26.9 CPU seconds instead of 21.4.
+
+## Calls that lag commits
+In a deploy, 1,024 permits are too few while commits are slow, and the limit needed 24,000 calls on a node to reach 4,096.
+
+| `deploy-production` | p99, ms | The old rule in the same series |
+|---|---|---|
+| A step of 1 permit for each call instead of 1/8 | 2,429 | 2,913 |
+| Always 4,096, as a ceiling | 3,110 | 3,257 |
+| **A step of 1 once more calls were delayed than there are permits** | 3,822, with 21 s withheld by the host | 3,257 |
+
+The first rule would let one stalled commit double the calls to a slow provider. The kept rule does not, and later gave 2,480, 3,927 and 2,605. Its own gain is within the noise of these runs.
+
+## Floors that are still missed
+
+| Scenario | Ratio to 0.3.0 | Floor |
+|---|---|---|
+| `throughput`, uniform: events/s, and for each CPU second | 1.16, 1.17 | 1.3 |
+| `throughput`, Zipf | 1.20 | 1.4 |
+| `resident-deploy` | 0.82 | 0.7 |
+| `full-restart` | 1.14, and 0.91 at `fda05257` | 0.7 |
+
+The uniform profile is still [flat](event-cost.md): writing replies and requests to sockets is 9% of the nodes, and no other method of the product has 2%. Finding, parsing and encoding heads is about 3%, and
+all of RocksDB's writing 10%. Those bound what resident heads and payloads outside the LSM tree can gain, so neither was built. Zipf keys got no new attempt after [the three earlier ones](hot-lane.md).
+
+Without uncommon traps, the JVM also gives up intrinsics such as the allocation of a lambda. I guessed that traps without branch profiles would restore those and not slow the storm. That was wrong:
+
+| Nodes' options, at 25,000 events/s beside another cluster | Nodes' CPU s | `deploy-production` p99, ms |
+|---|---|---|
+| Default | 213 | 2,480 |
+| `-XX:PerMethodTrapLimit=100 -XX:PerBytecodeTrapLimit=4 -XX:-C1ProfileBranches` | 206 | 3,253 |
+| Also the JVM's default inlining, in another pair | 198 | |
+
+In `full-restart`, the compilers take 44% of the nodes' time and the event loops 38%. Followers that replay their logs are 3% of the whole. The nodes used 114 CPU seconds against 97 in 0.3.0, and I did not find why.
+[Three attempts](storm-changes.md#full-restart) had already failed, and there was no new one.
+
+`footprint` has 190 more `host_bytes` than 0.3.0 in both pairs, which is 4 MB a node. One class histogram of each build showed no class that explains it.
