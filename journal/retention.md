@@ -40,7 +40,9 @@ The log is deleted only from its start. Blanking entries in the middle would los
 | With compactions, new snapshots and a log that expires by age | 134 | 323 | 301 | 301 | 304 | 0.94 |
 
 The three changes were not measured apart. In the first run the checker's copies fell behind with two readers, so it has no verdict. The second had no violation in 1.2M effects.
-Its append p99 was 758 ms, but the mock providers, which trim nothing, were stalled for 138 s of it too. One run of 75 s under `measure` had 18 ms. It ended before space began to return (ratio 1.95), so it does not settle the floor.
+Its append p99 was 758 ms, but the mock providers, which trim nothing, were stalled for 138 s of it too. One run of 75 s at a higher scheduling priority had 18 ms. It ended before space began to return (ratio 1.95), so it does not settle the floor.
+
+On a dedicated machine, one full run of `4a43cafd` had 153, 307, 311, 311 and 313 MiB: a ratio of 1.02. Its append p99 was 12.3 ms, with no refused append and no violation in 1.2M events. With periods of 30 s the ratio was 1.31.
 
 Records had no compaction that reclaims space. RocksDB counts tombstones and not their bytes, which misses a few large events, so trims count bytes. At a sixth, a byte is rewritten five times by calculation.
 
