@@ -84,3 +84,10 @@ In `full-restart`, the compilers take 44% of the nodes' time and the event loops
 [Three attempts](storm-changes.md#full-restart) had already failed, and there was no new one.
 
 `footprint` has 190 more `host_bytes` than 0.3.0 in both pairs, which is 4 MB a node. One class histogram of each build showed no class that explains it.
+
+## On separate machines
+**The question:** do six 8-core machines in three zones carry 42,000 events/s on 6M streams, through a deploy, the loss of a zone and a second deploy, within the floors and with no violation?
+One 32-core machine cannot answer it. It gives each node 4 cores instead of 8, its survivors fell 7 s behind, all replicas share one disk, and a stopped process is not a silent machine.
+
+The smallest cluster that answers it has ten machines: six with 8 cores for the nodes and workers, two for the load generators, and one each for the mock providers and the store.
+A generator gets 8 cores for the memory that comes with them, because it checks 3M streams. Three runs are required.
