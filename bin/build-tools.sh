@@ -1,7 +1,7 @@
 # Sourced by the scripts in this directory, which set repository_root.
 source "$repository_root/cli/src/main/distribution/bin/find-java.sh"
 
-# The languages other than Java. docs/testing.md describes the scripts in sdks/LANGUAGE.
+# The languages other than Java. docs/internals/testing.md describes the scripts in sdks/LANGUAGE.
 sdks=()
 for sdk_script in "$repository_root"/sdks/*/build; do
   sdks+=("$(basename "${sdk_script%/*}")")

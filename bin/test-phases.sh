@@ -129,7 +129,7 @@ test_package() {
   rm -rf "$work_directory/sources"
   cd "$work_directory"
   installation/surety-*/bin/surety demo
-  check_links installation/surety-*/{,docs/}*.md
+  "$repository_root/bin/check-links" installation/surety-*
 }
 
 # Takes the language. Its build writes among the sources, which other phases are reading.
@@ -139,20 +139,6 @@ test_sdk() {
   cp -Rp cli/target/surety "$SURETY_HOME"
   "$work_directory/sources/sdks/$1/build" "$SURETY_HOME/sdks/$1"
   "$work_directory/sources/sdks/$1/test"
-}
-
-# Takes Markdown files, whose relative links must all exist.
-check_links() {
-  local page link status=0
-  for page; do
-    for link in $(grep -oE '\]\([^):#]+[)#]' "$page" | sed -E 's/^..(.*).$/\1/'); do
-      if [[ ! -e ${page%/*}/$link ]]; then
-        echo "surety: $page links to $link, which is not in the archive" >&2
-        status=1
-      fi
-    done
-  done
-  return "$status"
 }
 
 check_format() {

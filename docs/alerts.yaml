@@ -1,4 +1,4 @@
-# Example Prometheus rules. monitoring.md describes the metrics, and cli.md the commands.
+# Example Prometheus rules. guides/monitoring.md describes the metrics, and reference/cli.md the commands.
 groups:
   - name: surety
     rules:

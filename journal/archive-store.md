@@ -1,7 +1,7 @@
 # The archive's objects: cuts, fences and deletion
 
 A restore must contain everything that a writer was told is archived, while uploads, joins, other restores and deletion run at the same time. The store offers one
-primitive, a conditional PUT. [storage-format.md](../docs/storage-format.md#the-archive) has the result. Unless a number is given, an option was rejected by reasoning, and not built.
+primitive, a conditional PUT. [storage-format.md](../docs/internals/storage-format.md#the-archive) has the result. Unless a number is given, an option was rejected by reasoning, and not built.
 
 ## Decisions
 

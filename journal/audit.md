@@ -121,7 +121,7 @@ the first 92 s are of `10a2e81` alone. In runs 8 to 11, everything had settled 1
 | A token appends only within its scope and prefix, and not after its revocation | `accepted_token`, `phantom_event` | Held: 6,685 appends, of which 5,697 got 401 or 403, the others 503 or no answer | Held: 3,755 appends, of which 3,436 got 401 or 403, the others 503 or no answer | Held: 2,272 appends, of which 1,702 got 401 or 403, the others 503 or no answer | 7,199 appends: 6,476 got 401 or 403, the others 503 or no answer. Held |
 | A full restart, and a wiped, old, full or corrupt disk, need only the usual command; members change under load | Every node becomes ready, by its log, `/health/ready` and `cluster status` | Held for 5 full restarts; wiped, old and full disks; and 3 joins, 3 drains and 3 removals. **Corrupt disks are not covered** | Held for 3 full restarts, and wiped, old and full disks. **Corrupt disks and member changes are not covered** | Held for 3 full restarts, and wiped and old disks. **The rest is not covered** | The faults above. Held |
 | A rolling upgrade keeps the data and the service | Every check above; the counts for each 5 s | Held twice, from `10a2e81`, with TLS. The counts do not isolate the upgrade from the filler and the other faults | Held, from `10a2e81`, with TLS and 699 MiB of filler from that build. At least 1,500 of 2,085 events were acknowledged in each 5 s | **Not covered** | Run 8, with 700 MiB of filler from the earlier build. Held. At least 1,502 of 2,085 events were acknowledged in each 5 s |
-| Appends and effects continue during a deploy, and while a majority is connected | The counts for each 5 s, read apart from the checker | Held for deploys. **Appends [fell below half](#runs-17-to-19-on-one-machine) at round trips of 300 and 400 ms, while a starved node was needed for a majority or penalties were disabled, and during upgrades on shared cores** | Held for deploys, partitions and the loss of one node. **Most appends and calls [failed](#what-run-13-found) at round trips of 300 and 400 ms, and once while a node was starved of CPU** | Appends stopped only without a running majority, and for about 12 s while a restarted node waited for one that was cut off, as [documented](../docs/replication.md#the-disk-check). No slow network | The faults above. Appends stopped only without a majority, or while a restarted node waited for a stopped one, as documented. **Effects with a rate limit stop on a [slow network](#what-runs-8-to-10-found)** |
+| Appends and effects continue during a deploy, and while a majority is connected | The counts for each 5 s, read apart from the checker | Held for deploys. **Appends [fell below half](#runs-17-to-19-on-one-machine) at round trips of 300 and 400 ms, while a starved node was needed for a majority or penalties were disabled, and during upgrades on shared cores** | Held for deploys, partitions and the loss of one node. **Most appends and calls [failed](#what-run-13-found) at round trips of 300 and 400 ms, and once while a node was starved of CPU** | Appends stopped only without a running majority, and for about 12 s while a restarted node waited for one that was cut off, as [documented](../docs/internals/replication.md#the-disk-check). No slow network | The faults above. Appends stopped only without a majority, or while a restarted node waited for a stopped one, as documented. **Effects with a rate limit stop on a [slow network](#what-runs-8-to-10-found)** |
 
 ### What only earlier runs cover
 

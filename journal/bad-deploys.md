@@ -40,7 +40,7 @@ original. The backup has no trace of the rerun, so the manual tells the operator
 
 ## Times
 
-They are in [the manual](../docs/bad-deploys.md#speed). From 100,000 to 1,000,000 obligations, time grew 7 to 15 times, with a build on the same cores during the larger
+They are in [the manual](../docs/guides/bad-deploys.md#speed). From 100,000 to 1,000,000 obligations, time grew 7 to 15 times, with a build on the same cores during the larger
 steps, which also scanned the earlier steps' open obligations. A probe read a stream's head every 5 ms, in turn on 64 streams. Its slowest answer during any of the new operations took 161 ms.
 
 ## What remains

@@ -17,7 +17,7 @@ rollback did not retry the streams that the bad version had parked. The test kit
 
 ## The model
 
-It is in [docs/writing-processors.md](../docs/writing-processors.md#deploys-and-rollbacks): each event has one turn, under the code that
+It is in [docs/guides/writing-processors.md](../docs/guides/writing-processors.md#deploys-and-rollbacks): each event has one turn, under the code that
 runs then; no turn passes while no code runs; a changed state version folds the whole history. These were rejected on paper; none was built.
 
 | Option | Why not |

@@ -10,7 +10,7 @@ alone removes the choice.
 | Always retry with a key | Right only while the provider has keys and has not pruned them. Chat has none |
 | Never retry | 1% of calls become work for a person: 2 each second at peak |
 | Look up, and resend if absent | A lagging lookup or a late request makes a duplicate. This is the mutant `TRUST_EARLY_LOOKUP` |
-| Declare what each provider promises, and derive the steps from that | Chosen. docs/effect-protocol.md has the rules |
+| Declare what each provider promises, and derive the steps from that | Chosen. docs/internals/effect-protocol.md has the rules |
 
 The design's Python model covered R1 to R8 for 12 contracts. It left out accepted and prepared obligations, withdrawal causes,
 duplicated evidence and clocks. `Explorer` runs the Java functions themselves with the first four added, and the simulation covers clocks.

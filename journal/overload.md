@@ -2,7 +2,7 @@
 
 At three times its sustainable rate, release 0.3.0 acknowledged nearly every append, while effects fell from 14,000 to 2,200 a second and 32 leaders were replaced as sick.
 Appends and the later steps of accepted events shared one FIFO queue, and an append needs one round of the log where its effect needs two more. So new work displaced accepted work.
-[Admission](../docs/architecture.md#admission) has the resulting rules. The window and its controller come from the [withdrawn patch](withdrawn-features.md), whose journal has their tuning.
+[Admission](../docs/internals/architecture.md#admission) has the resulting rules. The window and its controller come from the [withdrawn patch](withdrawn-features.md), whose journal has their tuning.
 
 All figures here are single runs on a 32-core machine that ran builds and tests meanwhile, with a load average of 60 to 190. The cluster had 12 cores. Differences under a third mean nothing.
 

@@ -1,7 +1,7 @@
 # The platform example
 
 The release had to show that pooled billing, sandboxes, a model's review and expiring tokens need no service between Surety and its providers.
-A model tester that had not written those features built [the example](../docs/platform-example.md) from the manual. It needed no change to the runtime.
+A model tester that had not written those features built [the example](../docs/guides/platform-example.md) from the manual. It needed no change to the runtime.
 
 ## How its result is checked
 

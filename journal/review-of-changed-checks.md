@@ -56,8 +56,8 @@ Another model, which wrote none of them, read these.
 | `SimulatedRestoreOperator` denies one by one beside sent events | Justified: a selection could cover work that the operator has not compared. The other seeds still deny in bulk. No seed combines a bulk denial with sent events |
 | `SimulatedProcessors`: the chain skips the courier's outcomes | Justified. It copies the provider, and its payload is no event for `surety.streams`. No seed has a follow-up to a sent event's outcome |
 | `EntryCostTest` to `OverloadTest` | Stricter: exact counts of refused and stored appends, and a bound on their latency. The later refusal is the intended change |
-| `AppendParserTest`, `EventApiTest` | Follow `docs/http-api.md`. The value with a line break is now required to be dropped, and the limit is still tested one attribute above it |
+| `AppendParserTest`, `EventApiTest` | Follow `docs/reference/http-api.md`. The value with a line break is now required to be dropped, and the limit is still tested one attribute above it |
 | `ReplyBodyTest` | Stricter: the sizes follow the limit of 1 MiB, and are now at it and one byte above |
 | `LeadershipTest` | Stricter: exactly four leaders, where it allowed three to five |
 | The harness's checker takes a repeatable provider's `outcome_unknown` with a code for a decline | It still requires that the provider declined and never applied the key. It cannot tell whether an earlier request was unanswered, so only the simulation and `RepeatableTest` check that |
-| `OperatorApiTest.keepsStreamNamesOutOfMetrics` ignores `surety_top_stream_` | Justified: `docs/monitoring.md` names these series as the only ones with streams. Every other line is still checked |
+| `OperatorApiTest.keepsStreamNamesOutOfMetrics` ignores `surety_top_stream_` | Justified: `docs/guides/monitoring.md` names these series as the only ones with streams. Every other line is still checked |

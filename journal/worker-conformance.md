@@ -1,6 +1,6 @@
 # A conformance suite that does not measure time
 
-**Problem.** Workers in other languages will be written against `docs/worker-protocol.md`, and a wrong one can commit wrong state without any error.
+**Problem.** Workers in other languages will be written against `docs/reference/worker-protocol.md`, and a wrong one can commit wrong state without any error.
 The suite has to fail such a worker, pass a correct one on oversubscribed cores, and take about a minute.
 
 | Option | Why not, or why |

@@ -21,7 +21,7 @@ Length-prefixed protobuf after an HTTP/1.1 Upgrade on the API port. It saves 285
 
 gRPC would have given generated stubs in other languages, keep-alives and flow control. The last two are needed at the application level
 anyway: credit is counted in deliveries for each partition, and a heartbeat has to prove that the JVM runs. What an SDK in another
-language has to write by hand is one HTTP request and a 4-byte length (`docs/worker-protocol.md`). The cost that remains: a proxy between
+language has to write by hand is one HTTP request and a 4-byte length (`docs/reference/worker-protocol.md`). The cost that remains: a proxy between
 workers and nodes has to pass an Upgrade through.
 
 ## Details that were not obvious

@@ -7,7 +7,7 @@ Steps, on three nodes:
 3. 10 s later node-3 is continued (or started). Meanwhile the token's holder keeps sending requests to node-3: to read
    a stream, to append to it, and to create an admin token.
 
-Expected: none of them gets 200. docs/security.md: a node that "keeps its last list ... cannot serve any stream either".
+Expected: none of them gets 200. docs/guides/security.md: a node that "keeps its last list ... cannot serve any stream either".
 Without the trigger, the token is revoked before node-3 stops.
 """
 import collections

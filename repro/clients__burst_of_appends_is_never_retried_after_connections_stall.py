@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Appends with over 6 MiB in flight are never retried if their connections stall, although a new connection works.
 
-docs/java-client.md: "A request that fails or times out is sent again". The timeouts are a fifth of the defaults.
+docs/reference/java-client.md: "A request that fails or times out is sent again". The timeouts are a fifth of the defaults.
 
 1. After one append through a proxy, a client appends 40 events of 900 kB to as many streams.
 2. The connections that are open in the first 1.5 s of that forward nothing more, as with a load balancer's frozen backend.

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A processor reads event data into a record and passes it to a provider. Each of five events has one value that its type cannot hold.
 
-Expected: each event fails, and the provider gets no request (docs/writing-processors.md, JSON).
+Expected: each event fails, and the provider gets no request (docs/guides/writing-processors.md, JSON).
 Without the trigger, the values are valid, and the provider gets each of them.
 """
 import sys

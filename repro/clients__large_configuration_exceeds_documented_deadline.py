@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """After one lost response, `providers apply` of a large file blocks far beyond the documented deadline.
 
-docs/java-client.md#silent-nodes: each attempt "has a deadline of `requestTimeout`, at most 30 s", and after an
+docs/reference/java-client.md#silent-nodes: each attempt "has a deadline of `requestTimeout`, at most 30 s", and after an
 unknown result the call returns once that has passed.
 
 A proxy drops the response to the first PUT of a 1 MB configuration. The retry succeeds at once.

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """On a slow link with a queue, the client takes a node that is sending its page for silent, and fetches three copies.
 
-docs/java-client.md#silent-nodes: a request is copied if the node "answers nothing". One that still answers gets no copies.
+docs/reference/java-client.md#silent-nodes: a request is copied if the node "answers nothing". One that still answers gets no copies.
 
 1. Three nodes are behind one link of 150 kB/s. Each connection has at most 256 KiB in its queue (1.7 s).
 2. `surety read --json` reads 1.5 MB, with all three nodes in --nodes.

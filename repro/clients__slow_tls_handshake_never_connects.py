@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """The CLI and the Java client never connect to a healthy node if the TLS handshake takes over 2 s.
 
-docs/java-client.md#settings: an attempt waits for `requestTimeout` (10 s), and no other timeout is documented.
+docs/reference/java-client.md#settings: an attempt waits for `requestTimeout` (10 s), and no other timeout is documented.
 
 1. A proxy in front of one node delays the first bytes of each connection by 2.5 s, as a slow link or tunnel does.
 2. `surety streams list --timeout 15s` runs through it, with https.

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """`surety tokens generate > token` exits with 0 although the token was not written.
 
-docs/cli.md#connecting: "Output that cannot be written is a failure". Without the trigger, the output is writable.
+docs/reference/cli.md#connecting: "Output that cannot be written is a failure". Without the trigger, the output is writable.
 """
 import subprocess
 import sys

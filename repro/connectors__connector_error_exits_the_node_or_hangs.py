@@ -3,7 +3,7 @@
 
 ServiceConfigurationError stands for those that libraries throw, such as IOError and Kotlin's NotImplementedError.
 
-Expected: both obligations are fulfilled within 30 s. docs/connectors.md: a connector that "throws while reading" gives
+Expected: both obligations are fulfilled within 30 s. docs/reference/connectors.md: a connector that "throws while reading" gives
 Unknown, and one that "throws anything else while building" pauses the target.
 Without the trigger, the connector throws IllegalStateException.
 """

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """An http provider echoes its bearer token, which contains "/", "+" and "=", in a result and in a decline's message.
 
-It uses the encodings that docs/configuration.md lists, as common libraries write them:
+It uses the encodings that docs/reference/configuration.md lists, as common libraries write them:
 - base64 of the Authorization header, and of a JSON document that contains the header
 - percent-encoding that keeps "/" (Python's urllib.parse.quote), or has lowercase digits (.NET's HttpUtility.UrlEncode)
 - JSON text that escapes "+" as \\u002B (.NET's System.Text.Json)

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """`surety providers apply` gets files in which one key that takes a mapping has no value.
 
-Expected: each is refused. docs/configuration.md: "An unknown, repeated or empty key is an error that names its line and
+Expected: each is refused. docs/reference/configuration.md: "An unknown, repeated or empty key is an error that names its line and
 path". Without the trigger, the empty key is one that takes a scalar.
 """
 import sys

@@ -3,7 +3,7 @@
 
 One charge passes its TTL, and an operator cancels another.
 
-Expected: both are expired and both intents are canceled. docs/connectors.md: "Expiry and cancellation cancel the intent".
+Expected: both are expired and both intents are canceled. docs/reference/connectors.md: "Expiry and cancellation cancel the intent".
 Without the trigger, the confirmations get 500 instead of 429, so the charges are in doubt when they are withdrawn.
 """
 import sys

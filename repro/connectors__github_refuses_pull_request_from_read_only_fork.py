@@ -5,7 +5,7 @@ GitHub's maintainer_can_modify defaults to true, and it then answers 422 "fork_c
 someone without permission" (sigmavirus24/github3.py#1031, PyGithub/PyGithub#1921, kubernetes/release#1414).
 The payload sets maintainer_can_modify to false, in case the connector takes it from there.
 
-Expected: fulfilled. docs/connectors.md: "A branch in a fork is OWNER:BRANCH".
+Expected: fulfilled. docs/reference/connectors.md: "A branch in a fork is OWNER:BRANCH".
 Without the trigger, the token can write to the fork. refusal_timeout is 15 s instead of 24 h, to show the final outcome.
 """
 import json

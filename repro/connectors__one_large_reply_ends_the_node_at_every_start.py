@@ -3,8 +3,8 @@
 
 If the node exits, it is started again, twice. The provider replays the reply for the repeated key.
 
-Expected: the obligation is fulfilled without a result, and the node does not exit (docs/connectors.md: "A result over
-64 KiB is left out"; docs/operations.md: a node "runs with as little as -Xmx256m").
+Expected: the obligation is fulfilled without a result, and the node does not exit (docs/reference/connectors.md: "A result over
+64 KiB is left out"; docs/guides/operations.md: a node "runs with as little as -Xmx256m").
 Without the trigger, the result is one string of the same size.
 """
 import json

@@ -5,7 +5,7 @@ CRI-O fails such a container at its creation (cri-o/cri-o#8272, #8887), which th
 state.waiting.reason CreateContainerError in phase Pending. The first obligation has a TTL of 10 s.
 
 Expected: within 45 s the first obligation has an outcome other than fulfilled, and the second is fulfilled.
-docs/connectors.md: a pod that "cannot start its container" is declined.
+docs/reference/connectors.md: a pod that "cannot start its container" is declined.
 Without the trigger, the failure is reported as containerd does: state.terminated.reason StartError.
 
 The mock applies a patch of the image, and plays the kubelet that then reports a name with upper case as InvalidImageName.

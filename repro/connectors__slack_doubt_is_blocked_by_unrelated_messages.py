@@ -6,7 +6,7 @@
 - second_page: the text "Deploy finished" was posted with its key. The other bot writes 15 messages, one of them with the
   same text, so the posted message is on the second page of the history (15 messages a page).
 
-Expected: each obligation settles within 30 s. docs/connectors.md keeps a doubt only for a message "with the same words",
+Expected: each obligation settles within 30 s. docs/reference/connectors.md keeps a doubt only for a message "with the same words",
 and the history holds the key of the third. By default the first two end as outcome_unknown without a message. With
 `messages_never_deleted`, each is fulfilled with one message. Without the trigger, the other bot writes no message.
 """

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """The abort of a cancelled job is never sent to a healthy provider whose handshake takes over half of `call_timeout`.
 
-docs/configuration.md: "a later connection serves the retry". Here it always serves the lookup between two aborts.
+docs/reference/configuration.md: "a later connection serves the retry". Here it always serves the lookup between two aborts.
 
 1. `call_timeout` is 2 s. The provider's TLS handshake takes 1.2 s, and it then answers at once.
 2. It accepts a job, which runs until it is aborted. After four polls, the operator cancels the obligation.

@@ -3,7 +3,7 @@
 
 Twenty valid charges are recorded in between.
 
-Expected: they wait and are then fulfilled. docs/connectors.md: "A rejection that configuration could also cause is a
+Expected: they wait and are then fulfilled. docs/reference/connectors.md: "A rejection that configuration could also cause is a
 refusal, which waits for a correction". Without the trigger, the typo is in the path of the token's file instead.
 """
 import collections

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Without a lookup in the contract, an operator can resolve a request as expired that the provider reports as pending.
 
-docs/effect-protocol.md: a finding that denies the effect "gets 409 while the provider reports the request as pending".
+docs/internals/effect-protocol.md: a finding that denies the effect "gets 409 while the provider reports the request as pending".
 
 1. Two providers answer every send with 202 and `"state":"pending"`. One has keys, and the other `abort` without keys.
 2. An operator resolves both obligations as `expired`, after any lapse of their attempts.

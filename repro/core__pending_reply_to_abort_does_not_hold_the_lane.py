@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Without a lookup, the next obligation overtakes a job whose aborts the provider still answers with `pending`.
 
-docs/effect-protocol.md: "R8 waits until `doubt_timeout` after the last such reply".
+docs/internals/effect-protocol.md: "R8 waits until `doubt_timeout` after the last such reply".
 
 1. The contracts have `abort` and no lookup, one of them with keys. doubt_timeout is 12 s.
 2. The first obligation of each lane is a job of 40 s that cannot be stopped, so each call for it gets `pending`.

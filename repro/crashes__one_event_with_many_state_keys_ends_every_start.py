@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """One event that sets many small state keys, within every documented limit, ends the node at every start.
 
-Steps, with -Xmx256m, which docs/operations.md supports:
+Steps, with -Xmx256m, which docs/guides/operations.md supports:
 1. For one event, a processor sets 1,100,000 keys with a one-digit value. That is 13 MB of the 16 MiB that an event may
    write, and of the 32 MiB of state that a stream may have.
 2. The worker is stopped. Each node that has exited is started again, twice.

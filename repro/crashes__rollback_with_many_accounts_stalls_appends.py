@@ -2,7 +2,7 @@
 """After a rollback, each event of a rolled-back type rewrites the whole provider configuration, and stalls appends.
 
 Steps, on three nodes:
-1. A provider has 60,000 accounts, one for each project. docs/http-api.md allows a configuration of 8 MiB.
+1. A provider has 60,000 accounts, one for each project. docs/reference/http-api.md allows a configuration of 8 MiB.
 2. Version 2 of "billing" declares invoice.created and invoice.voided. It is rolled back to version 1, which declares
    only invoice.created.
 3. Producers append 200 invoice.voided events a second for 30 s, to different streams. Meanwhile, a probe appends

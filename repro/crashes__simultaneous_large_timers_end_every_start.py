@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Timers with large data that are due together end a node with a small heap, and again at every start.
 
-Steps, with -Xmx256m, which docs/operations.md supports:
+Steps, with -Xmx256m, which docs/guides/operations.md supports:
 1. 128 events, one at a time, each make a processor set a timer with 1 MB of data. All are due at the same instant.
 2. The timers become due. Each node that has exited is started again, twice.
 

@@ -2,7 +2,7 @@
 """A rerun repeats a charge that the first run's timer made, because the new code sets an unrelated timer.
 
 Version 1 sets the timer "charge" for an invoice, and charges when it fires. Version 2 charges at once, and sets the timer
-"reminder". docs/bad-deploys.md: if the first run "set a timer that the new run does not", the event records no obligation.
+"reminder". docs/guides/bad-deploys.md: if the first run "set a timer that the new run does not", the event records no obligation.
 
 Expected: one charge. With --without-trigger, version 2 sets no timer.
 """

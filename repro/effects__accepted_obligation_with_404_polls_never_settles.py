@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """An accepted obligation whose polls get 404 never gets an outcome, although the provider serves all other calls.
 
-docs/effect-protocol.md: an accepted obligation "stays open for as long as the provider answers `pending`".
+docs/internals/effect-protocol.md: an accepted obligation "stays open for as long as the provider answers `pending`".
 
 1. The provider accepts a request with `pending`, and then loses the job: polls for that one key get 404.
 2. Each second, an obligation of another lane is accepted, polled and fulfilled. doubt_timeout is 5 s, and the TTL 3 s.

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """An account that sets only `rate_limit` keeps the `per_account` concurrency of the time when it was defined.
 
-docs/configuration.md#accounts: an account's entry "inherits the rest". docs/scheduling.md: "Changes and pauses apply at once".
+docs/reference/configuration.md#accounts: an account's entry "inherits the rest". docs/reference/scheduling.md: "Changes and pauses apply at once".
 
 1. Provider `by-command` has per_account {concurrency: 8}, and the account acme {rate_limit: 100/s} in its file.
    The operator runs `providers limit by-command --per account --concurrency 1`.

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """After a node is killed, obligations of an unlisted account stay open although the account has been added.
 
-docs/configuration.md#accounts: such an obligation "waits as `misconfigured` until the account is added".
+docs/reference/configuration.md#accounts: such an obligation "waits as `misconfigured` until the account is added".
 
 1. One node, and a provider with keys and one token. 200 obligations name 200 accounts that are not listed yet.
 2. The node is killed with SIGKILL and started again, up to 12 times, until an attempt is left open. No request was made.

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Twelve targets of a stream time out. An obligation of that stream for a healthy target then expires without a call.
 
-docs/effect-protocol.md#terms: a doubt blocks only its own lane (stream, provider, target).
+docs/internals/effect-protocol.md#terms: a doubt blocks only its own lane (stream, provider, target).
 
 1. Another stream gets a reply every 100 ms, so no breaker of the provider stays open.
 2. Twelve targets of the stream "fan-out" never answer. call_timeout is 4 s.

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """With `request_lifetime` and `abort`, a job that the provider has accepted is aborted after `request_lifetime`.
 
-docs/connectors.md#http: a 202 or `"state":"pending"` without a lookup "stays in doubt". An abort would stop running work.
+docs/reference/connectors.md#http: a 202 or `"state":"pending"` without a lookup "stays in doubt". An abort would stop running work.
 
 1. The provider answers each send at once: 202, `"state":"pending"` or `"state":"queued"`. Its jobs take 12 s.
 2. request_lifetime is 2 s, doubt_timeout has its default of 24 h, and no obligation is withdrawn.

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """One throttled poll lets an operator resolve a request as expired that the provider has reported as pending.
 
-docs/http-api.md#operator-actions: a resolution gets 409 if "the evidence contradicts it".
+docs/reference/http-api.md#operator-actions: a resolution gets 409 if "the evidence contradicts it".
 
 1. The provider accepts a request with `pending`, and answers a poll with 429 and Retry-After: 5.
 2. The obligation is not in doubt. An operator resolves it as `expired`.

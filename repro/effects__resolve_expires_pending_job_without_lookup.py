@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Without a lookup, `resolve --expired` is accepted for a job whose provider has last answered "pending".
 
-docs/effect-protocol.md#evidence: "A finding that denies the effect gets 409 while the provider reports the request as pending".
+docs/internals/effect-protocol.md#evidence: "A finding that denies the effect gets 409 while the provider reports the request as pending".
 
 Provider "keyless" has request_lifetime and abort, and "keyed" has key_retention and abort. Each answers every call with "pending".
 An operator asks to resolve each obligation as expired, and repeats that after a 409.

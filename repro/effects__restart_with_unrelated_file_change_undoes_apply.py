@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A restart with a file in which another provider has changed undoes `providers apply` and half of `providers limit`.
 
-docs/operations.md#changing-providers: "a restart never undoes `surety providers pause`, `limit` or `apply`. A changed file
+docs/guides/operations.md#changing-providers: "a restart never undoes `surety providers pause`, `limit` or `apply`. A changed file
 replaces the providers that it changes; a pause stays, and so does an operator's limit unless the file changes that limit."
 
 1. A node starts with the providers payments (old URL) and chat (rate_limit 200/s, concurrency 50).

@@ -8,7 +8,7 @@ Steps, on three nodes, with one empty stream in each partition that node-2 leads
 4. The first append, with expected_offset=0, is stored.
 5. node-2 leads one of these partitions again, by balancing or else after a pause of another node. The connection recovers.
 
-Expected: an append that got 409 is not stored (docs/http-api.md, Errors). A 503 would allow either result.
+Expected: an append that got 409 is not stored (docs/reference/http-api.md, Errors). A 503 would allow either result.
 Without the trigger, the connection stays fast.
 """
 import queue

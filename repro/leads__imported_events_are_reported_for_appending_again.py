@@ -6,7 +6,7 @@ Version 1 declares "usage". Version 2 adds "invoice", and charges each one.
 Steps, on one node:
 1. Version 2 is rolled back to version 1.
 2. Five old invoices, which were charged before Surety had them, are imported.
-3. Version 2 returns. The operator follows docs/writing-processors.md for the events that skip_undeclared records name:
+3. Version 2 returns. The operator follows docs/guides/writing-processors.md for the events that skip_undeclared records name:
    "append them again, with new ids, once their code runs".
 
 Expected: no charge. Either the records omit imported events, or the events that a read returns show that they were imported.

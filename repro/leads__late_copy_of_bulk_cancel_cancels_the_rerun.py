@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """The CLI repeats a page of `cancel-obligations` on another node, and the first copy later cancels the rerun's obligations.
 
-Steps, on three nodes, with the procedure of docs/bad-deploys.md:
+Steps, on three nodes, with the procedure of docs/guides/bad-deploys.md:
 1. The provider is paused. Version 1 records 5 wrong charges, and is paused.
 2. `surety processors cancel-obligations billing --since T` is sent to node-1, which gets SIGSTOP as the request arrives.
    A forwarding proxy sends that signal, and changes nothing. The command repeats the request on another node, and exits with 0.

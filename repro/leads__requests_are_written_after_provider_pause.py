@@ -7,7 +7,7 @@ Steps, on one node, with a provider that has no limits:
 3. POST /v1/providers/payments/pause answers 200, and the provider is listed as paused.
 4. 1.5 s later the provider accepts connections again.
 
-Expected: no request arrives (docs/scheduling.md: "Changes and pauses apply at once"; docs/bad-deploys.md: "no more calls").
+Expected: no request arrives (docs/reference/scheduling.md: "Changes and pauses apply at once"; docs/guides/bad-deploys.md: "no more calls").
 Without the trigger, the pause precedes step 2.
 """
 import http.server

@@ -6,7 +6,7 @@ and posts a chat message. Version 1 has a bug: it records no charge.
 
 Steps, on one node:
 1. Under version 1, "order.placed" and "order.cancelled" are appended, within the delay. The chat message is fulfilled.
-2. The procedure of docs/bad-deploys.md: pause the provider and the processor, deploy version 2, rerun both events, resume.
+2. The procedure of docs/guides/bad-deploys.md: pause the provider and the processor, deploy version 2, rerun both events, resume.
 
 Expected: no charge. Neither version, run over these two events, charges the order.
 Without the trigger, "order.cancelled" posts no chat message.

@@ -6,7 +6,7 @@ The provider answers every request with a bare 400 while it is misconfigured. Ev
 Steps, on one node:
 1. The provider is misconfigured, and obligation A is refused.
 2. One other request succeeds, as on the last server with the right secret, and A's immediate retry is refused. Further work
-   is then refused too, and expires. By docs/effect-protocol.md that success no longer counts, and A rightly stays open.
+   is then refused too, and expires. By docs/internals/effect-protocol.md that success no longer counts, and A rightly stays open.
 3. When A's backoff is 5 s, the configuration is right for 2 s, and other work succeeds throughout the first 1.2 s.
 4. The misconfiguration returns until A's next request has been refused, and then ends.
 

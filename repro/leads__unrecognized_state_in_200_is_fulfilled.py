@@ -4,7 +4,7 @@
 Steps, on one node: the provider, which has a lookup, applies nothing. It answers each send with 200 and the state "failed",
 "rejected", "error" or "expired". Its lookup answers "absent".
 
-Expected: no obligation is fulfilled. docs/connectors.md: "A `state` that contradicts the status or cannot be parsed" is unknown.
+Expected: no obligation is fulfilled. docs/reference/connectors.md: "A `state` that contradicts the status or cannot be parsed" is unknown.
 Without the trigger, the state is "absent", which is handled that way.
 """
 import effects_support

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""The test kit gives four results that contradict docs/writing-processors.md#the-test-kit, or that no cluster gives.
+"""The test kit gives four results that contradict docs/guides/writing-processors.md#the-test-kit, or that no cluster gives.
 
 1. Under a contract with `cleanup` and without keys, a fulfilled obligation has two effects.
 2. A chain of 30,000 emitted events fails as an endless loop, although the documented limit is 100,000.

@@ -2,7 +2,7 @@
 """A rerun takes an event for one without an effect, although the event that it emitted has charged the customer.
 
 Version 1 emits "charge.requested" for an invoice, and charges on that event. Version 2 charges on the invoice itself.
-The operator runs the events again, and relies on the rerun to refuse "those already charged" (docs/bad-deploys.md).
+The operator runs the events again, and relies on the rerun to refuse "those already charged" (docs/guides/bad-deploys.md).
 
 Expected: one charge for each invoice. With --without-trigger, version 1 charges on the invoice itself too.
 """

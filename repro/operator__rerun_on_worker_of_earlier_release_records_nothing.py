@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A worker of 0.1.0 is accepted by upgraded nodes, and silently discards the obligations of a rerun.
 
-It needs PREVIOUS_LAUNCHER, the bin/surety of f51b94a. It follows docs/bad-deploys.md: the charges of version 1 are
+It needs PREVIOUS_LAUNCHER, the bin/surety of f51b94a. It follows docs/guides/bad-deploys.md: the charges of version 1 are
 cancelled, version 2 is deployed on the workers' installed release, and the events are run again.
 
 Expected: each customer is charged once, at the latest after the workers are upgraded and the rerun is requested again.

@@ -7,7 +7,7 @@
 4. Each stream gets the event "after-restore", which is acknowledged and read back.
 5. The cluster is restarted, this time with node-4, which still has its directory from before the restore.
 
-Expected: node-4's directory is refused or discarded (docs/operations.md: "The directories from before the restore are
+Expected: node-4's directory is refused or discarded (docs/guides/operations.md: "The directories from before the restore are
 refused from then on"), and every stream still consists of "before-backup" and "after-restore".
 With --without-trigger, node-4 starts with an empty directory in step 5.
 """

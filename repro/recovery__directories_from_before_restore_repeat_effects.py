@@ -7,7 +7,7 @@
    operator resumes the provider, which has no idempotency keys, and the 24 obligations are fulfilled.
 4. The operator undoes the restore: the nodes are stopped, and the renamed directories are renamed back.
 
-Expected: the directories are refused (docs/operations.md: "The directories from before the restore are refused from
+Expected: the directories are refused (docs/guides/operations.md: "The directories from before the restore are refused from
 then on"), or start as another restore, with the provider paused and the work in doubt. No effect is applied twice.
 With --without-trigger, step 4 copies the directories back instead of renaming them.
 """

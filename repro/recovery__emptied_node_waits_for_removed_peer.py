@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A node with an emptied directory never rejoins if the one member that its --peers lists has been removed.
 
-1. node-4 is added as docs/operations.md says, with --peers listing itself and one member, node-1.
+1. node-4 is added as docs/guides/operations.md says, with --peers listing itself and one member, node-1.
 2. node-1 is drained, stopped and removed. node-4 restarts with the same command, and is ready.
 3. node-4's disk is replaced, and it starts with the same command. node-2 and node-3 run, and dial it.
 

@@ -6,7 +6,7 @@
 3. node-1, node-2 and node-3 are lost for good.
 4. node-4 and node-5 start with --force-recovery node-4,node-5.
 
-Expected: "Each partition continues with the newest log among them" (docs/operations.md). So only the partitions that
+Expected: "Each partition continues with the newest log among them" (docs/guides/operations.md). So only the partitions that
 never had a replica on node-4 or node-5 lose their events.
 With --without-trigger, step 2 is left out.
 """

@@ -7,7 +7,7 @@
    of the restore, so this step is repeated, up to 6 times, while every provider is paused.
 4. The client repeats its event, which the restore has lost. The operator has not resumed any provider.
 
-Expected: "every provider is paused" (docs/operations.md, Backup and restore, step 3), so that no effect happens before
+Expected: "every provider is paused" (docs/guides/operations.md, Backup and restore, step 3), so that no effect happens before
 the operator has compared the streams with the providers' records.
 With --without-trigger, the file has both providers from the start.
 """

@@ -3,7 +3,7 @@
 
 1. Of five nodes, 2 and 3 are lost. Nodes 1, 4 and 5 start with --force-recovery.
 2. Node 4 is paused during the recovery. Meanwhile, the cluster has 25 s to give node 1 a replica of a partition that only node 5 had.
-3. Node 5 is killed, and starts again with the same command, as docs/operations.md says. Node 4 continues.
+3. Node 5 is killed, and starts again with the same command, as docs/guides/operations.md says. Node 4 continues.
 
 Expected: the recovery finishes, and the survivors are ready.
 Without the trigger, node 5 is not killed.

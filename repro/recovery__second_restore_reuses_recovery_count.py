@@ -7,8 +7,8 @@
 3. The consumer continues with its cursor.
 4. node-3 is stopped, and started on the directory that was set aside in step 2.
 
-Expected: in step 3, status 409 (docs/outcomes.md: "Earlier cursors get 409"). In step 4, node-3 is refused
-(docs/operations.md: "The directories from before the restore are refused from then on"), while node-1 and node-2 run
+Expected: in step 3, status 409 (docs/guides/outcomes.md: "Earlier cursors get 409"). In step 4, node-3 is refused
+(docs/guides/operations.md: "The directories from before the restore are refused from then on"), while node-1 and node-2 run
 on with all acknowledged events.
 With --without-trigger, step 2 restores a new backup that was taken right after the first restore.
 """

@@ -6,8 +6,8 @@
 3. node-2, with its old data, and then node-1 are started with --force-recovery node-1,node-2. node-2 is already
    running when node-1 starts. If node-2 is refused, this step is repeated, up to 6 times.
 
-Expected: node-2 exits and keeps its data every time (docs/operations.md: "A node that missed an earlier recovery is
-refused"; docs/replication.md: "The node exits and keeps its data").
+Expected: node-2 exits and keeps its data every time (docs/guides/operations.md: "A node that missed an earlier recovery is
+refused"; docs/internals/replication.md: "The node exits and keeps its data").
 With --without-trigger, node-1 is already running when node-2 starts.
 """
 import sys

@@ -8,7 +8,7 @@ PREVIOUS_LAUNCHER must be the bin/surety of release 0.1.0 (f51b94a).
 3. The node is stopped, and the new release starts on the same directory with the same, unchanged file.
 4. One event requests an effect at "keyed", and one at "keyless".
 
-Expected: "a restart never undoes surety providers pause, limit or apply" (docs/operations.md). The first effect reaches
+Expected: "a restart never undoes surety providers pause, limit or apply" (docs/guides/operations.md). The first effect reaches
 the applied URL, and the second takes place.
 With --without-trigger, the file has no kubernetes provider.
 """

@@ -5,7 +5,7 @@
 2. Space returns. The node acknowledges events and runs for 20 s.
 3. The disk is full again, and the node restarts.
 
-Expected: it answers a read within 25 s, as docs/operations.md says ("It can then still start once").
+Expected: it answers a read within 25 s, as docs/guides/operations.md says ("It can then still start once").
 Without the trigger, the disk has space in step 1.
 """
 import sys

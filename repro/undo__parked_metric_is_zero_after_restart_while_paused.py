@@ -3,7 +3,7 @@
 
 Steps, on one node:
 1. "billing" is parked in 5 streams. The metrics and `/v1/failures` show 5.
-2. The processor is paused, as docs/bad-deploys.md advises.
+2. The processor is paused, as docs/guides/bad-deploys.md advises.
 3. The node is restarted, and the worker reconnects.
 
 Expected: surety_parked_hosts and surety_processor_parked_streams equal the 5 parked items of `/v1/failures`, so the alert

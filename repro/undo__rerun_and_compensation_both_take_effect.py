@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""The procedure of docs/bad-deploys.md makes the example OrderProcessor both provision an order and refund it.
+"""The procedure of docs/guides/bad-deploys.md makes the example OrderProcessor both provision an order and refund it.
 
 Steps, on one node, with examples/surety-examples-order.jar:
 1. The provider "sandboxes" is paused. An order is charged, and its sandbox obligation stays open.

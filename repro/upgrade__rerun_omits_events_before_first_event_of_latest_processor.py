@@ -4,7 +4,7 @@
 PREVIOUS_LAUNCHER is the bin/surety of a build of f51b94a.
 1. On 0.1.0, version 1 declares only "order". After its registration, stream "a" gets an invoice, and "b" an invoice, an order and an invoice.
 2. The node is upgraded. Version 2 adds "invoice", and is run again since before the registration.
-3. Streams that park for a decision on the registration are retried, as docs/bad-deploys.md says.
+3. Streams that park for a decision on the registration are retried, as docs/guides/bad-deploys.md says.
 
 Expected: each invoice is charged, or is listed with a refusal. With --without-trigger, step 1 also runs on this release.
 """

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A worker that is written from docs/worker-protocol.md alone, with its own protobuf encoding, runs a counter.
+"""A worker that is written from docs/reference/worker-protocol.md alone, with its own protobuf encoding, runs a counter.
 
 It caches no state, runs one delivery at a time, and drains. A second one replaces it, and a node is killed meanwhile.
 

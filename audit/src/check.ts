@@ -14,7 +14,7 @@ import {
 } from './history.ts';
 import { hasRateLimit, RATE_LIMIT_PER_SECOND } from './providers.ts';
 
-/** Each of three nodes may keep one permit through a pause; see docs/scheduling.md. */
+/** Each of three nodes may keep one permit through a pause; see docs/reference/scheduling.md. */
 const MAX_EXCESS_REQUEST_COUNT = 3;
 const FLOOD_WINDOWS_SECONDS = [1, 10];
 

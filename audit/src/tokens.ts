@@ -2,7 +2,7 @@
 import { setTimeout as sleep } from 'node:timers/promises';
 import type { Client } from './client.ts';
 
-/** docs/security.md: a node learns of a new or revoked token through replication. */
+/** docs/guides/security.md: a node learns of a new or revoked token through replication. */
 const REPLICATION_WAIT_MS = 1000;
 
 export type RestrictedToken = { restriction: string; token: string };

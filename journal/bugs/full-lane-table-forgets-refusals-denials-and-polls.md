@@ -14,4 +14,4 @@
 
 - **One paused backlog can hold the node's budget of extra lanes.** The other providers keep their fixed part, in which their lanes take turns, so every obligation still gets its calls (`BacklogTest.dividesOneLimitOfLanesAmongTheProviders` runs with that budget exhausted).
 - **In a stream whose other targets all hang, a doubt whose first two calls fail waits one `call_timeout` for each earlier doubt.** That follows from the code, and is what the stream's breaker is for. After two failures nothing shows which of its doubts a further call would settle, so any order has a last one,
-  and parallel probes would again [take the permits of other streams](../../docs/scheduling.md#reactions-to-replies). The wait is finite, and is now among the scheduler's known limits. With over 4,000 such doubts in one stream, it can outlast a key window of 12 hours.
+  and parallel probes would again [take the permits of other streams](../../docs/reference/scheduling.md#reactions-to-replies). The wait is finite, and is now among the scheduler's known limits. With over 4,000 such doubts in one stream, it can outlast a key window of 12 hours.

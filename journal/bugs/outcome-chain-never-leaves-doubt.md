@@ -10,5 +10,5 @@ This describes release 0.3.0. [Withholding all restored work](../withheld-work.m
   In the other, the provider rejected steps 1 to n as `invalid`, which leaves no trace, and applied step n + 1. It has since forgotten that key, so sending it repeats the effect. The backup, the clocks and every reply are equal.
   A step can take less than a millisecond, so the length of the forgotten history gives no useful bound on n, and looking up later keys in advance cannot cover them all. A resend under a key tells even less than an absence.
 - **Rejected:** Dropping the doubt after an absence, or after a number of steps, and giving successors new keys. Each repeats the effect in the second run. Undoing the earlier fix brings back a duplicate charge, which is worse.
-- **Remedy:** `docs/effect-protocol.md` states the limit. An operator resubmits one step, whose successors have no doubt.
+- **Remedy:** `docs/internals/effect-protocol.md` states the limit. An operator resubmits one step, whose successors have no doubt.
 - **Test:** `ForgottenHistoryTest.chainStepIsNotSentAfterTheKeyWindowAlthoughEveryEarlierStepWasAbsent` has the replies of both runs, and `resubmitRestartsAChainWhoseKeyWindowHasClosed` the remedy.

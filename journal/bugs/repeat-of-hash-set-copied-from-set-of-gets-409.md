@@ -12,4 +12,4 @@
   - Sorting, with a second request in the set's own order after a 409. A producer of 0.2.0 that repeats a newer producer's event then gets 409 for an ordinary `HashSet`, as does a batch with events of both.
   - Reading the stored event after a 409. A producer's token has the scope `append`, and cannot read.
 - **Left to try:** a new field of a repeated append that names its unordered arrays, so that the node compares them as sets. That extends the HTTP API and a replicated command.
-- **Workaround:** `Set.copyOf` or a `TreeSet`, as docs/java-client.md says.
+- **Workaround:** `Set.copyOf` or a `TreeSet`, as docs/reference/java-client.md says.

@@ -48,4 +48,4 @@ The README lists these two as open. They are choices, and no proofs that a fix i
 
 ## Going back to 0.1.0
 
-That release detects no copy, and cannot be changed. Its forced recovery does pause every provider and doubt all work, so `docs/upgrades.md` now starts such a backup with `--force-recovery`.
+That release detects no copy, and cannot be changed. Its forced recovery does pause every provider and doubt all work, so `docs/guides/upgrades.md` now starts such a backup with `--force-recovery`.

@@ -46,7 +46,7 @@ def restore_twice(test):
 
 
 def retry_on_finding(test):
-    """The processor retries after a finding without an effect, as docs/writing-processors.md describes."""
+    """The processor retries after a finding without an effect, as docs/guides/writing-processors.md describes."""
     test.kinds = ["retry"]
     test.start()
     test.start_load()

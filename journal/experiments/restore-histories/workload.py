@@ -1,4 +1,4 @@
-"""A workload, an operator who follows docs/operations.md, and a checker that identifies work by its payload."""
+"""A workload, an operator who follows docs/guides/operations.md, and a checker that identifies work by its payload."""
 import collections
 import datetime
 import itertools

@@ -1,4 +1,4 @@
-/** The processor that docs/worker-conformance.md specifies. */
+/** The processor that docs/reference/worker-conformance.md specifies. */
 
 import {
   bigInteger,

@@ -55,7 +55,7 @@ export interface MigrationContext extends ProcessorState {
   readonly storedStateVersion: number;
 }
 
-/** A processor's declarations and handlers. docs/writing-processors.md defines each declaration. */
+/** A processor's declarations and handlers. docs/guides/writing-processors.md defines each declaration. */
 export interface Processor {
   /** The permanent identity of cursors, state and idempotency keys. */
   readonly id: string;

@@ -1,4 +1,4 @@
-/** The rules for stored fields that a key's schema lacks. docs/writing-processors.md states them. */
+/** The rules for stored fields that a key's schema lacks. docs/guides/writing-processors.md states them. */
 
 import { isDeepStrictEqual } from 'node:util';
 import { escapeName } from '../field-path.ts';

@@ -16,7 +16,7 @@ export type Reply =
       kind: 'never_answered';
     };
 
-/** What a provider promises. docs/configuration.md defines each key. An absent one is not promised. */
+/** What a provider promises. docs/reference/configuration.md defines each key. An absent one is not promised. */
 export interface Contract {
   keyRetentionMs?: number;
   lookupLagMs?: number;

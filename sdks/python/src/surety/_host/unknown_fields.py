@@ -1,4 +1,4 @@
-"""The rules for stored fields that a key's type lacks. docs/writing-processors.md states them."""
+"""The rules for stored fields that a key's type lacks. docs/guides/writing-processors.md states them."""
 
 import dataclasses
 import json

@@ -46,7 +46,7 @@ _REPLY_KINDS = {Applied: "applied", Declined: "declined", Invalid: "invalid", Ne
 
 @dataclass(frozen=True, kw_only=True)
 class Contract:
-    """What a provider promises. docs/configuration.md defines each key. An absent one is not promised."""
+    """What a provider promises. docs/reference/configuration.md defines each key. An absent one is not promised."""
 
     key_retention: timedelta | None = None
     lookup_lag: timedelta | None = None

@@ -2,7 +2,7 @@ package dev.surety.archive;
 
 import java.util.regex.Pattern;
 
-/** The layout of an archive, which docs/storage-format.md describes. */
+/** The layout of an archive, which docs/internals/storage-format.md describes. */
 final class Keys {
   static final String HISTORIES = "histories/";
   static final String ERASURES = "erasures/";

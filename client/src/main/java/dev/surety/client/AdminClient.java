@@ -15,8 +15,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An operator's calls. Each returns the JSON of docs/http-api.md. A decision whose outcome is
- * unknown is not repeated: see {@link SuretyException#mayHaveTakenEffect}.
+ * An operator's calls. Each returns the JSON of docs/reference/http-api.md. A decision whose
+ * outcome is unknown is not repeated: see {@link SuretyException#mayHaveTakenEffect}.
  */
 public final class AdminClient {
   /** What an operator found out about an obligation in doubt. */
@@ -48,7 +48,7 @@ public final class AdminClient {
     }
   }
 
-  /** An action on many of a processor's obligations or events. See docs/bad-deploys.md. */
+  /** An action on many of a processor's obligations or events. See docs/guides/bad-deploys.md. */
   public enum BulkAction {
     CANCEL,
     RETRY,

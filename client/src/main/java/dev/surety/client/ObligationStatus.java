@@ -6,7 +6,7 @@ import java.util.Optional;
 /**
  * An obligation at the time of a request.
  *
- * @param json the whole document of docs/http-api.md, with attempts and evidence
+ * @param json the whole document of docs/reference/http-api.md, with attempts and evidence
  */
 public record ObligationStatus(JsonNode json) {
   /** Which obligations a listing has. The last two need a stream. */

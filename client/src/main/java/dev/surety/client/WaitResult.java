@@ -6,7 +6,7 @@ import java.util.List;
 /**
  * The result of an append that has waited. Its events are stored even if the wait is incomplete.
  *
- * @param json the whole document of docs/waiting.md
+ * @param json the whole document of docs/guides/waiting.md
  */
 public record WaitResult(JsonNode json) {
   public List<Long> offsets() {

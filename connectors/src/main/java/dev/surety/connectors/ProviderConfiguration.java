@@ -36,7 +36,7 @@ import java.util.stream.Stream;
 import org.yaml.snakeyaml.reader.UnicodeReader;
 
 /**
- * Reads the configuration file of docs/configuration.md. Each method throws {@link
+ * Reads the configuration file of docs/reference/configuration.md. Each method throws {@link
  * ConfigurationException}. No secret is read here.
  */
 public final class ProviderConfiguration {

@@ -85,7 +85,7 @@ class ProviderConfigurationTest {
 
   @Test
   void acceptsTheDocumentedExample() throws IOException {
-    String page = Files.readString(Path.of("../docs/configuration.md"));
+    String page = Files.readString(Path.of("../docs/reference/configuration.md"));
     int startIndex = page.indexOf("providers:");
     String yaml = page.substring(startIndex, page.indexOf("```", startIndex));
 

@@ -632,7 +632,7 @@ class RestoreDecisionTest extends RestoreTestBase {
     assertThat(runAction(BULK_ACTION_CONFIRM_TIMERS)).isEmpty();
   }
 
-  /** As in docs/writing-processors.md: an expired outcome or finding leads to a refund. */
+  /** As in docs/guides/writing-processors.md: an expired outcome or finding leads to a refund. */
   private void deployCompensatingCode() {
     deployVersion(1, "order", OUTCOME_TYPE, NOTE_TYPE);
     code =

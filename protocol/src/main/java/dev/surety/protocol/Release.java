@@ -1,6 +1,6 @@
 package dev.surety.protocol;
 
-/** Names the feature version of this release. docs/upgrades.md says when to raise it. */
+/** Names the feature version of this release. docs/guides/upgrades.md says when to raise it. */
 final class Release {
   private Release() {}
 

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Serves {@link ProcessorTestKit} to an SDK in another language, which runs the deliveries. So no
- * SDK has a copy of a node's rules. docs/worker-protocol.md specifies the messages.
+ * SDK has a copy of a node's rules. docs/reference/worker-protocol.md specifies the messages.
  */
 public final class TestKitServer {
   private static final ObjectMapper MAPPER =

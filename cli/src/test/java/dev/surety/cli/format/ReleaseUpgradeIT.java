@@ -22,7 +22,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Starts this build on the directories of three nodes of a release that were killed under load,
- * with a processor jar and a connector jar of that release. See docs/storage-format.md.
+ * with a processor jar and a connector jar of that release. See docs/internals/storage-format.md.
  */
 class ReleaseUpgradeIT {
   @ParameterizedTest

@@ -15,7 +15,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Opens the data directory that release 0.1.0 wrote. See docs/storage-format.md. */
+/** Opens the data directory that release 0.1.0 wrote. See docs/internals/storage-format.md. */
 class ReleasedDataDirectoryIT {
   private static final String ARCHIVE = "src/test/resources/data-directories/0.1.0.tar.gz";
 

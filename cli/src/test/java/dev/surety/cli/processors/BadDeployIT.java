@@ -10,7 +10,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Follows docs/importing.md and docs/bad-deploys.md with the CLI, on one cluster. */
+/** Follows docs/guides/importing.md and docs/guides/bad-deploys.md with the CLI, on one cluster. */
 class BadDeployIT {
   @TempDir Path directory;
   @AutoClose private ProcessorCluster cluster;

@@ -24,7 +24,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Follows docs/erasure.md with the CLI, and searches every file of every node and the archive. */
+/**
+ * Follows docs/guides/erasure.md with the CLI, and searches every file of every node and the
+ * archive.
+ */
 @Timeout(900)
 class ErasureIT {
   private static final Duration STOP_TIMEOUT = Duration.ofMinutes(2);

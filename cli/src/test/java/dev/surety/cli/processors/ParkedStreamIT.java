@@ -9,7 +9,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Follows "Parked streams" in docs/bad-deploys.md with the CLI, on one cluster. */
+/** Follows "Parked streams" in docs/guides/bad-deploys.md with the CLI, on one cluster. */
 class ParkedStreamIT {
   @TempDir Path directory;
   @AutoClose private ProcessorCluster cluster;

@@ -32,7 +32,7 @@ class WorkerConformanceIT {
     assertThat(output)
         .contains(
             "FAIL hello",
-            "docs/worker-protocol.md#connection",
+            "docs/reference/worker-protocol.md#connection",
             "COMMAND exited with status 7",
             "no such module",
             "no further check has run")

@@ -26,7 +26,9 @@ import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 
-/** Surety's own wire protocol, as in docs/connectors.md. The operator states the contract. */
+/**
+ * Surety's own wire protocol, as in docs/reference/connectors.md. The operator states the contract.
+ */
 public final class HttpConnector implements Connector {
   private static final String SIGNING_SECRET = "secret";
   private static final String PREVIOUS_SECRET = "previous_secret";

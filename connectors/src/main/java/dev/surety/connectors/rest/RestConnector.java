@@ -18,7 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 
-/** Calls any HTTP API by the operations of its configuration, as in docs/rest.md. */
+/** Calls any HTTP API by the operations of its configuration, as in docs/reference/rest.md. */
 public final class RestConnector implements Connector, PayloadSchema, StructuredSettings {
   static final Setting PAYLOAD_POINTER = Setting.optional("payload_pointer");
 

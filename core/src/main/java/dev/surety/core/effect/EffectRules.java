@@ -19,8 +19,8 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Rules R1 to R8 of docs/effect-protocol.md, as pure functions. {@link StepRules} calls them to
- * choose a step, and the state machine calls them again before it accepts the step.
+ * Rules R1 to R8 of docs/internals/effect-protocol.md, as pure functions. {@link StepRules} calls
+ * them to choose a step, and the state machine calls them again before it accepts the step.
  */
 public final class EffectRules {
   /** A smaller step back is within the margin of every lookup, and is not worth a write. */

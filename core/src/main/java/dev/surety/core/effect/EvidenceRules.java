@@ -18,8 +18,8 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The evidence table of docs/effect-protocol.md, as a pure function. Evidence may arrive late, out
- * of order or twice.
+ * The evidence table of docs/internals/effect-protocol.md, as a pure function. Evidence may arrive
+ * late, out of order or twice.
  */
 public final class EvidenceRules {
   static final int MAX_LISTED_COUNT = 16;

@@ -1,5 +1,6 @@
 /**
- * Provider scheduling: which lane may call which provider, and when. See docs/scheduling.md.
+ * Provider scheduling: which lane may call which provider, and when. See
+ * docs/reference/scheduling.md.
  *
  * <p>{@link dev.surety.core.schedule.PermitNode} is the entry point. On each node, {@code
  * PermitScheduler} queues requests in a tree of {@code Scope}s and spends the tokens that {@code

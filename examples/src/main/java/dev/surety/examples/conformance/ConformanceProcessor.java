@@ -19,7 +19,10 @@ import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.time.Instant;
 
-/** The processor that docs/worker-conformance.md specifies. Its subclasses declare the versions. */
+/**
+ * The processor that docs/reference/worker-conformance.md specifies. Its subclasses declare the
+ * versions.
+ */
 abstract class ConformanceProcessor implements Processor {
   private static final HttpClient HTTP_CLIENT =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();

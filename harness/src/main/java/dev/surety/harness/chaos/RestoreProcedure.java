@@ -16,7 +16,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
 
-/** What docs/archive.md tells an operator and the producers to do. */
+/** What docs/guides/archive.md tells an operator and the producers to do. */
 final class RestoreProcedure {
   /** So short that deletions run beside every restore. */
   static final Duration RETENTION = Duration.ofSeconds(5);

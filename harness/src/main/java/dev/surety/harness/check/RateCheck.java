@@ -8,7 +8,7 @@ import java.util.ArrayDeque;
  * limit applies to writes, so a request counts for a window only if it was certainly written in it.
  */
 final class RateCheck {
-  /** Each of three nodes may keep one permit through a pause; see docs/scheduling.md. */
+  /** Each of three nodes may keep one permit through a pause; see docs/reference/scheduling.md. */
   private static final int MAX_EXCESS_REQUEST_COUNT = 3;
 
   private final String provider;

@@ -2,7 +2,7 @@ package dev.surety.harness.conformance;
 
 import java.util.Arrays;
 
-/** A rule of docs/worker-protocol.md, with the anchor of its section. */
+/** A rule of docs/reference/worker-protocol.md, with the anchor of its section. */
 enum Rule {
   CONNECT("connection", "A worker keeps one connection to each node, and reconnects"),
   FRAMING("connection", "Each message follows its length, and a checksum has to match"),
@@ -53,7 +53,7 @@ enum Rule {
   }
 
   String describeRule() {
-    return statement + " (docs/worker-protocol.md#" + anchor + ")";
+    return statement + " (docs/reference/worker-protocol.md#" + anchor + ")";
   }
 
   /** Throws a violation of this rule unless {@code condition} is true. */

@@ -25,7 +25,7 @@ import picocli.CommandLine.Spec;
     name = "worker-conformance",
     showEndOfOptionsDelimiterInUsageHelp = true,
     description = {
-      "Test a worker in any language against real nodes. See docs/worker-conformance.md.",
+      "Test a worker in any language against real nodes. See docs/reference/worker-conformance.md.",
       "COMMAND runs the conformance processor. It gets SURETY_NODES, SURETY_TOKEN_FILE,"
           + " SURETY_EVENT_TIMEOUT_MS and SURETY_CONFORMANCE_VERSION in its environment.",
       "The exit status is 0 only if every check passes."

@@ -15,7 +15,9 @@ import dev.surety.harness.load.LoadGenerator;
 import java.io.IOException;
 import java.nio.file.Path;
 
-/** The demo's last fault: every disk is lost with calls in flight. Follows docs/archive.md. */
+/**
+ * The demo's last fault: every disk is lost with calls in flight. Follows docs/guides/archive.md.
+ */
 record DemoDisaster(Testbed testbed, LoadGenerator generator, String archiveUrl) {
   private static final long SHORTEST_TTL_MS = 5_000;
 

@@ -14,7 +14,7 @@ class RuleTest {
   @Test
   void namesASectionOfTheProtocol() throws IOException {
     List<String> anchors =
-        Files.readAllLines(Path.of("../docs/worker-protocol.md")).stream()
+        Files.readAllLines(Path.of("../docs/reference/worker-protocol.md")).stream()
             .filter(line -> line.startsWith("##"))
             .map(line -> line.replaceFirst("#+ ", "").replace(' ', '-').toLowerCase(Locale.ROOT))
             .toList();
@@ -24,7 +24,7 @@ class RuleTest {
 
   @Test
   void listsEachCheckInTheManual() throws IOException {
-    assertThat(Files.readString(Path.of("../docs/worker-conformance.md")))
+    assertThat(Files.readString(Path.of("../docs/reference/worker-conformance.md")))
         .contains(Stream.of(Check.values()).map(check -> "`" + check + "`").toList());
   }
 }

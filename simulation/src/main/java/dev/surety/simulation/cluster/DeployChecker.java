@@ -34,8 +34,9 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The model of "Deploys and rollbacks" in docs/writing-processors.md, for {@link LedgerBuild}. It
- * keeps every event and every registration of the committed logs, and folds each stream's history.
+ * The model of "Deploys and rollbacks" in docs/guides/writing-processors.md, for {@link
+ * LedgerBuild}. It keeps every event and every registration of the committed logs, and folds each
+ * stream's history.
  */
 final class DeployChecker {
   private static final class LedgerEvent {

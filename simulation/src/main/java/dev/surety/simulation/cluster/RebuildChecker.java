@@ -21,10 +21,10 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The model of "Parked streams" in docs/bad-deploys.md, for {@link LedgerBuild} in one stream. It
- * knows no order of builds. Only declared code rebuilds a state, one build at a time. No build
- * continues a state that another has rebuilt without its changes. Nothing is parked or rebuilt
- * without a cause.
+ * The model of "Parked streams" in docs/guides/bad-deploys.md, for {@link LedgerBuild} in one
+ * stream. It knows no order of builds. Only declared code rebuilds a state, one build at a time. No
+ * build continues a state that another has rebuilt without its changes. Nothing is parked or
+ * rebuilt without a cause.
  */
 final class RebuildChecker {
   /**

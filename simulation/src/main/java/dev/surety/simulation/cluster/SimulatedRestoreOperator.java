@@ -22,8 +22,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * An operator who follows docs/operations.md after a restore, reads the providers' logs, and tells
- * the truth.
+ * An operator who follows docs/guides/operations.md after a restore, reads the providers' logs, and
+ * tells the truth.
  */
 record SimulatedRestoreOperator(SimulatedCluster cluster, SimulatedClients clients) {
   private static final Outcome DENIAL =

@@ -30,8 +30,8 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /**
- * The model of docs/retention.md. It checks each trim against the whole history, and tells the
- * other checkers from which offset an operator has accepted a processor's state.
+ * The model of docs/guides/retention.md. It checks each trim against the whole history, and tells
+ * the other checkers from which offset an operator has accepted a processor's state.
  */
 final class TrimChecker {
   private record Host(String stream, String processorId) {}
