@@ -19,6 +19,6 @@
   All of it would last for the life of the cluster. Dropping the field instead of failing would lose it whenever a text changes, as now.
 - **Rejected without building it:** ending the doubt by a command. The command has to mean that no forgotten build will return. `providers resume` and the confirmation of tokens are needed within minutes of a restore, so they
   would cover only a rollback in those minutes. A new command would leave the parks above as the default until somebody runs it, and the bug afterwards.
-- **What an operator can do:** give the order again, by [connecting the builds oldest first](../../docs/guides/operations.md#backup-and-restore) while the processor is paused. That is no fix.
+- **What an operator can do:** give the order again, by [connecting the builds oldest first](../../docs/guides/recovery.md#backup-and-restore) while the processor is paused. That is no fix.
 - **Test:** `MixedCodeTest.recognizesARollbackToABuildThatARestoreHasForgotten`, expected to fail. `keepsTheOrderOfTheBuildsInABackup` and `ordersForgottenBuildsThatConnectWhileTheProcessorIsPaused` pass.
 - **Closed in 0.4.0:** [Builds no longer have an order](../deploys-without-an-order-of-builds.md). `TimerOwnershipTest.protectsTimersAndFieldsOfABuildWhoseOrderThePartitionCannotKnow` passes.
