@@ -1,6 +1,9 @@
 package dev.surety.protocol;
 
-/** Names the feature version of this release. docs/guides/upgrades.md says when to raise it. */
+/**
+ * Names the feature version of this release. docs/internals/storage-format.md says when to raise
+ * it.
+ */
 final class Release {
   private Release() {}
 

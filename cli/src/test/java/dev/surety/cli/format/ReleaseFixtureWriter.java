@@ -17,7 +17,17 @@ import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 
-/** Writes the jars and the data of a release fixture, with the distribution in surety.home. */
+/**
+ * Writes the jars and the data of a release fixture, with the distribution in surety.home. To add a
+ * fixture, copy the newest one to cli/src/test/resources/releases/VERSION, build, and run with JDK
+ * 25:
+ *
+ * <pre>
+ * java -Dsurety.home=cli/target/surety \
+ *   -cp cli/target/surety/lib/surety-cli.jar:cli/target/test-classes \
+ *   dev.surety.cli.format.ReleaseFixtureWriter cli/src/test/resources/releases/VERSION 7400
+ * </pre>
+ */
 final class ReleaseFixtureWriter {
   private static final List<String> PROVIDERS = List.of("keyed", "keyless", "builtin");
   private static final int LOAD_STREAM_COUNT = 9;

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The store keys of one stream: a table byte, the stream's hash, its length-prefixed name, and then
- * the table's own fields. docs/internals/storage-format.md lists the tables.
+ * the table's own fields. {@link Table} lists the tables.
  */
 public final class StreamKeys {
   private static final int NAME_START = 1 + Integer.BYTES;

@@ -11,6 +11,11 @@ import java.util.stream.Stream;
 /**
  * The tables of a partition's store. A tag is the first byte of a key and can never change. The
  * store itself uses 'z' for its undo log.
+ *
+ * <p>Each constant lists the fields of its key, and then its value. A stream is encoded by {@link
+ * StreamKeys}, and so is the first field of ACCOUNTS, FORMER_ACCOUNTS, FORMER_BUILDS and
+ * CREDENTIALS. The version in FORMER_ACCOUNTS is hexadecimal text, and the numbers in the last two
+ * are decimal text.
  */
 public enum Table {
   /** One OffsetValue: the index of the last log entry that the store includes. */
