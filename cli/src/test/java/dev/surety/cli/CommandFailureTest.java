@@ -127,6 +127,20 @@ class CommandFailureTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 7})
+  void providerListMentionsSentEventsOnlyWhileSomeAreOpen(int openCount) {
+    String response =
+        """
+        {"providers":[],"complete":true,"sent_events":{"name":"surety.streams","open_count":%d}}"""
+            .formatted(openCount);
+    createResponse = index -> response;
+
+    assertThat(runOnNode(createOutput(), "providers list")).isZero();
+    assertThat(errors.toString().contains("7. See `surety obligations list --provider surety."))
+        .isEqualTo(openCount > 0);
+  }
+
   @Test
   void repinsPausedObligationsAndContinuesPastOneThatHasSettled() {
     String open =

@@ -103,7 +103,14 @@ public final class HttpProviderGateway implements ProviderGateway {
             ? onEvidence.andThen(evidence -> logCleanupFailure(call, evidence))
             : onEvidence;
     long startNs = clock.getMonotonicNs();
-    if (Resolvers.usesResolver(call.provider(), call.obligation().getRequest().getAccount())) {
+    String account = call.obligation().getRequest().getAccount();
+    if (isUnresolvable(call.provider(), account)) {
+      var error =
+          new InvalidObligationException(
+              "account: expected a name that is valid in the resolver's URL, actual \"%s\""
+                  .formatted(account));
+      context.runOnContext(ignored -> report.accept(createRefusal(call, error, Redactor.NONE)));
+    } else if (Resolvers.usesResolver(call.provider(), account)) {
       resolvedTokens.obtainToken(
           call, token -> startExchange(call, token, startNs, report), report);
     } else {
@@ -113,7 +120,7 @@ public final class HttpProviderGateway implements ProviderGateway {
 
   @Override
   public CredentialStatus getCredentialStatus(ProviderDefinition provider, String account) {
-    return Resolvers.usesResolver(provider, account)
+    return Resolvers.usesResolver(provider, account) && !isUnresolvable(provider, account)
         ? budgets.tokens.getStatus(ResolverSettings.of(provider), account, clock)
         : CredentialStatus.USABLE;
   }
@@ -121,6 +128,12 @@ public final class HttpProviderGateway implements ProviderGateway {
   @Override
   public void resolveCredentials(ProviderDefinition provider, String account, Runnable onDone) {
     resolvedTokens.resolveToken(provider, account, onDone);
+  }
+
+  /** A URL's path cannot have the segments "." and "..", even if they are percent-encoded. */
+  private static boolean isUnresolvable(ProviderDefinition provider, String account) {
+    return (account.equals(".") || account.equals(".."))
+        && Resolvers.usesResolver(provider, account);
   }
 
   /** A settled obligation stores no evidence, so only the log shows this failure. */
@@ -204,6 +217,9 @@ public final class HttpProviderGateway implements ProviderGateway {
 
   @Override
   public long getCredentialFingerprint(ProviderDefinition provider, String account) {
+    if (isUnresolvable(provider, account)) {
+      return 0;
+    }
     try {
       ProviderDefinition declared = requireDeclarations(provider, account);
       return Resolvers.usesResolver(provider, account)
@@ -211,6 +227,19 @@ public final class HttpProviderGateway implements ProviderGateway {
           : endpoints.getEndpoint(declared, account, 0).credentialFingerprint();
     } catch (Throwable e) {
       return UNREADABLE_CREDENTIALS; // The call's evidence reports the error.
+    }
+  }
+
+  @Override
+  public boolean hasSecrets(ProviderDefinition provider, String account, long fingerprint) {
+    if (Resolvers.usesResolver(provider, account)) {
+      return fingerprint == 0 || fingerprint == getCredentialFingerprint(provider, account);
+    }
+    try {
+      endpoints.getEndpoint(requireDeclarations(provider, account), account, fingerprint);
+      return true;
+    } catch (Throwable e) { // A connector's libraries can throw any Error.
+      return false;
     }
   }
 

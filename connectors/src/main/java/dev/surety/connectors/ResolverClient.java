@@ -34,7 +34,6 @@ final class ResolverClient {
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
   private static final int MAX_RESPONSE_BYTES = 64 << 10;
   private static final Pattern TOKEN = Pattern.compile("[!-~]{1,16384}");
-  private static final Pattern DOT_SEGMENT = Pattern.compile("\\.{1,2}");
   private static final TimedFileReader READER = new TimedFileReader(Duration.ofSeconds(1));
 
   /** Connections are replaced after this time, so that they follow a name to its new address. */
@@ -92,9 +91,6 @@ final class ResolverClient {
   }
 
   private HttpRequest createRequest(String account) throws ResolverException {
-    if (DOT_SEGMENT.matcher(account).matches()) {
-      throw new ResolverException("account: \"" + account + "\" is no path segment", false);
-    }
     String separator = settings.url().endsWith("/") ? "" : "/";
     HttpRequest.Builder request;
     try {

@@ -60,8 +60,10 @@ class CredentialsTest {
 
     fixture.credentialFingerprint = first;
     assertThat(sendForAuthorization()).isEqualTo("Bearer first");
+    assertThat(fixture.hasPinnedSecrets()).isTrue();
 
     fixture.credentialFingerprint = first + 1;
+    assertThat(fixture.hasPinnedSecrets()).isFalse();
     assertThat(getKindName(fixture.runCall(CALL_KIND_SEND))).isEqualTo("MISCONFIGURED");
     assertThat(fixture.server.requests).hasSize(1);
   }

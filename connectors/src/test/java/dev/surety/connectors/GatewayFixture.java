@@ -138,6 +138,15 @@ final class GatewayFixture implements Clock, AutoCloseable {
     return result.join();
   }
 
+  boolean hasPinnedSecrets() {
+    var result = new CompletableFuture<Boolean>();
+    context.runOnContext(
+        ignored ->
+            result.complete(
+                gateway.hasSecrets(provider, request.getAccount(), credentialFingerprint)));
+    return result.join();
+  }
+
   /** Waits for one request to the resolver, if the token is missing, and returns its error. */
   String resolveCredentials() {
     var done = new CompletableFuture<Void>();

@@ -105,6 +105,7 @@ class ResolverTest {
     advanceSeconds(3_600);
     addToken("second-token", "T1", "");
     assertThat(sendForToken()).isEqualTo("second-token");
+    assertThat(fixture.hasPinnedSecrets()).isTrue();
     advanceSeconds(3_600);
     addToken("other-token", "T2", "");
 
@@ -116,6 +117,22 @@ class ResolverTest {
     assertThat(fixture.readCredentialFingerprint())
         .isPositive()
         .isNotEqualTo(fixture.credentialFingerprint);
+    assertThat(fixture.hasPinnedSecrets()).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({".", ".."})
+  void failsAnAccountThatNoUrlCanNameWithoutARequest(String account) {
+    fixture.request.setAccount(account);
+    assertThat(fixture.hasCredentials()).as("nothing to wait for").isTrue();
+    assertThat(fixture.readCredentialFingerprint()).isZero();
+
+    Evidence evidence = fixture.runCall(CALL_KIND_SEND);
+
+    assertThat(getKindName(evidence)).isEqualTo("INVALID");
+    assertThat(evidence.getMessage()).contains("account: ", '"' + account + '"');
+    assertThat(resolver.requests).isEmpty();
+    assertThat(fixture.server.requests).isEmpty();
   }
 
   @ParameterizedTest

@@ -140,6 +140,7 @@ final class PartitionFixture
   boolean forwardingFails;
   boolean losesSentResponses;
   boolean timeConfirmed = true;
+  boolean retainsSecrets = true;
   boolean permitsAvailable = true;
   boolean workerResponds = true;
 
@@ -457,6 +458,11 @@ final class PartitionFixture
   @Override
   public long getCredentialFingerprint(ProviderDefinition definition, String account) {
     return fingerprintResolver.applyAsLong(definition);
+  }
+
+  @Override
+  public boolean hasSecrets(ProviderDefinition definition, String account, long fingerprint) {
+    return retainsSecrets || fingerprint == getCredentialFingerprint(definition, account);
   }
 
   @Override

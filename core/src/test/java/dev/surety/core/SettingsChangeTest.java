@@ -14,6 +14,7 @@ import dev.surety.core.port.ProviderCall;
 import dev.surety.core.port.ProviderGateway;
 import dev.surety.protocol.CallKind;
 import dev.surety.protocol.EvidenceKind;
+import dev.surety.protocol.OpenObligation;
 import dev.surety.protocol.OperatorRequest;
 import dev.surety.protocol.PartitionResponse;
 import java.time.Duration;
@@ -166,6 +167,35 @@ class SettingsChangeTest extends EffectTestBase {
     assertThat(getState("new work")).isEqualTo(FULFILLED);
 
     repinObligation();
+    assertThat(getState("s")).isEqualTo(FULFILLED);
+  }
+
+  @Test
+  void startsNoFurtherAttemptWhileTheNodeLacksThePinnedSecret() {
+    startPartition(
+        KEYS.toBuilder().setKeyRetentionMs(3_600_000).build(),
+        EVIDENCE_KIND_UNKNOWN,
+        EVIDENCE_KIND_UNKNOWN);
+    recordObligation("s");
+    fixture.credentialFingerprint = 2;
+    fixture.retainsSecrets = false;
+    setReplies(EVIDENCE_KIND_MISCONFIGURED, EVIDENCE_KIND_MISCONFIGURED);
+    advanceSeconds(1);
+    OpenObligation waiting = fixture.getObligation("s", 1).getOpen();
+    fixture.calls.clear();
+
+    changeLeaders(2, Duration.ofSeconds(20));
+
+    assertThat(getState("s")).isEqualTo("outdated_settings");
+    assertThat(fixture.getObligation("s", 1).getOpen().getHistory())
+        .isEqualTo(waiting.getHistory());
+    assertThat(fixture.calls)
+        .hasSizeBetween(1, 30)
+        .allMatch(call -> call.credentialFingerprint() == ProviderGateway.UNREADABLE_CREDENTIALS);
+
+    fixture.credentialFingerprint = 1;
+    setReplies(EVIDENCE_KIND_APPLIED, EVIDENCE_KIND_APPLIED);
+    advanceSeconds(40);
     assertThat(getState("s")).isEqualTo(FULFILLED);
   }
 

@@ -99,6 +99,13 @@ public final class ProvidersCommand {
           JsonNode response = client.getAdmin().listProviders();
           output.printTable(
               response.path("providers").iterator(), ACTIVITY_COLUMNS, "No providers");
+          // Not a row, since scripts pass each listed name to commands that refuse this one.
+          JsonNode sentEvents = response.path("sent_events");
+          if (sentEvents.path("open_count").asLong() > 0) {
+            output.printNotice(
+                "Sent events that are not delivered yet: %s. See `surety obligations list --provider %s`"
+                    .formatted(sentEvents.get("open_count"), sentEvents.path("name").asText()));
+          }
           if (!response.path("complete").asBoolean()) {
             output.printNotice("The counts are incomplete: see `surety cluster status`");
           }

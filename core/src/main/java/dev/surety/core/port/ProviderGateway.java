@@ -42,4 +42,9 @@ public interface ProviderGateway {
   default long getCredentialFingerprint(ProviderDefinition provider, String account) {
     return 0;
   }
+
+  /** Whether this node has the secrets of {@code fingerprint}, which may be replaced ones. */
+  default boolean hasSecrets(ProviderDefinition provider, String account, long fingerprint) {
+    return true;
+  }
 }

@@ -398,11 +398,7 @@ public final class Reconciler {
               throw new IllegalArgumentException("step: " + decision.step() + " is not a call");
         };
     // An attempt that cannot make a request would still become a doubt if this leader failed.
-    boolean lacksSecrets =
-        kind == CallKind.CALL_KIND_SEND
-            && !EffectRules.isPinned(obligation)
-            && context.getCurrentFingerprint(obligation) == ProviderGateway.UNREADABLE_CREDENTIALS;
-    if (kind == CallKind.CALL_KIND_SEND && !lacksSecrets) {
+    if (kind == CallKind.CALL_KIND_SEND && !lacksSecrets(obligation)) {
       StartAttempt.Builder command =
           StartAttempt.newBuilder()
               .setAccount(obligation.getAccount())
@@ -412,6 +408,22 @@ public final class Reconciler {
     } else {
       calls.startInertCall(lane, offset, obligation, kind, decision, permit);
     }
+  }
+
+  /** A pinned obligation makes one attempt without its secrets, whose evidence names the cause. */
+  private boolean lacksSecrets(OpenObligation obligation) {
+    if (!EffectRules.isPinned(obligation)) {
+      return context.getCurrentFingerprint(obligation) == ProviderGateway.UNREADABLE_CREDENTIALS;
+    }
+    ProviderDefinition pinned = context.getCallProvider(obligation);
+    return planner.isBlockedByOutdatedSettings(obligation, pinned)
+        && obligation.getHistory().getEvidenceList().getLast().getKind()
+            == EvidenceKind.EVIDENCE_KIND_MISCONFIGURED
+        && !context
+            .ports()
+            .providers()
+            .hasSecrets(
+                pinned, obligation.getAccount(), EffectRules.getPinnedFingerprint(obligation));
   }
 
   private static final class Grant {

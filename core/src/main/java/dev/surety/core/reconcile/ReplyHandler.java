@@ -1,5 +1,6 @@
 package dev.surety.core.reconcile;
 
+import dev.surety.core.effect.EffectRules;
 import dev.surety.core.effect.EvidenceRules;
 import dev.surety.core.leader.LeaderContext;
 import dev.surety.core.restore.RestorePolicy;
@@ -74,6 +75,14 @@ final class ReplyHandler {
         call.getProgress().triedSettingsVersion = call.triedVersion();
       }
       backoff.recordTimes(call, startNs, evidence);
+      lanes.finishOperation(lane);
+      return;
+    }
+    if (call.kind() == CallKind.CALL_KIND_SEND
+        && call.attempt() == null
+        && EffectRules.isPinned(call.obligation())) {
+      // No request was made. As evidence, the reply would close the last attempt.
+      backoff.recordReply(call, evidence, call.obligation(), call.obligation());
       lanes.finishOperation(lane);
       return;
     }

@@ -111,7 +111,7 @@ public final class BenchCommand implements Callable<Integer> {
     report.set(
         "arguments", Reports.toJson(command.root().commandLine().getParseResult().originalArgs()));
     Reports.writeReport(reportFile, report);
-    printReport(out, scenario.figures(), report);
+    printReport(out, scenario.listRatedFigures(options.getSdk()), report);
     if (report.path("violations").asLong() > 0) {
       return 1;
     }

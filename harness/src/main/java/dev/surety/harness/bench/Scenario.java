@@ -1,11 +1,19 @@
 package dev.surety.harness.bench;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.surety.harness.cluster.Sdk;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 
 /** A benchmark. docs/performance.md defines each one. */
 record Scenario(String name, Control control, Body body, List<Figure> figures) {
+  private static final Map<String, Figure> PRODUCTION_FIGURES_BY_SDK =
+      Map.of(
+          "typescript", new Figure("resume_p99_ms", 5000, 2500),
+          "python", new Figure("resume_p99_ms", 10_000, 5000));
+
   /** What a scenario does to the cluster's processes. */
   enum Control {
     NONE,
@@ -182,6 +190,21 @@ record Scenario(String name, Control control, Body body, List<Figure> figures) {
             new Figure("worker_rss_ratio", 1.1, 1.02),
             new Figure("append_p99_ratio", 1.5, 1.1),
             new Figure("effect_p99_ratio", 1.5, 1.1)));
+  }
+
+  /** Returns the figures that have a floor with the workers of {@code sdk}. */
+  List<Figure> listRatedFigures(Sdk sdk) {
+    if (sdk.equals(Sdk.JAVA)) {
+      return figures;
+    }
+    Figure resumeTime =
+        name.equals(ResumeScenarios.PRODUCTION_NAME)
+            ? PRODUCTION_FIGURES_BY_SDK.get(sdk.name())
+            : null;
+    return Stream.concat(
+            Stream.ofNullable(resumeTime),
+            figures.stream().filter(figure -> !figure.field().endsWith("_ms")))
+        .toList();
   }
 
   private static Scenario create(String name, Control control, Body body, Figure... figures) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.surety.harness.check.Verdict;
 import dev.surety.harness.check.Violation;
+import dev.surety.harness.cluster.Sdk;
 import dev.surety.harness.load.LoadRun;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +30,24 @@ class FiguresTest {
     assertThat(latencies.getPercentileMs(98)).isEqualTo(98);
     assertThat(report.path("resume_p99_ms").isNull()).isTrue();
     assertThat(report.path("resume_incomplete_count").asInt()).isEqualTo(2);
+  }
+
+  @Test
+  void ratesEachSdkAgainstItsOwnFloors() {
+    var refusals = new Figure("refused_append_count", 0, 0);
+
+    assertThat(listRatedFigures("deploy-production", "java"))
+        .containsExactly(new Figure("resume_p99_ms", 2500, 1000), refusals);
+    assertThat(listRatedFigures("deploy-production", "python"))
+        .containsExactly(new Figure("resume_p99_ms", 10_000, 5000), refusals);
+    assertThat(listRatedFigures("deploy-storm", "typescript")).containsExactly(refusals);
+  }
+
+  private static List<Figure> listRatedFigures(String scenarioName, String sdkName) {
+    return Scenario.listAll().stream()
+        .filter(scenario -> scenario.name().equals(scenarioName))
+        .flatMap(scenario -> scenario.listRatedFigures(new Sdk(sdkName)).stream())
+        .toList();
   }
 
   @Test

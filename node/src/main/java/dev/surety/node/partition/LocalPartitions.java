@@ -244,6 +244,11 @@ public final class LocalPartitions implements LocalLeaders {
       }
 
       @Override
+      public boolean hasSecrets(ProviderDefinition provider, String account, long fingerprint) {
+        return providers.hasSecrets(provider, account, fingerprint);
+      }
+
+      @Override
       public ProviderDefinition addLocalDeclarations(ProviderDefinition provider) {
         return providers.addLocalDeclarations(provider);
       }
