@@ -219,7 +219,13 @@ public final class ProcessorsCommand {
   void runRollout(
       @Mixin Connection connection,
       @Parameters(paramLabel = "PROCESSOR", converter = TextConverter.class) String id,
-      @ArgGroup(exclusive = false) @Nullable RolloutShare share)
+      @ArgGroup(exclusive = false) @Nullable RolloutShare share,
+      // The option --version displaces both standard help options.
+      @Option(
+              names = {"-h", "--help"},
+              usageHelp = true,
+              description = "Show this help message and exit.")
+          boolean unusedHelp)
       throws IOException {
     connection.runCommand(
         (client, output) -> {
