@@ -38,10 +38,11 @@ class ArchitectureTest {
         .that()
         .resideOutsideOfPackages(
             "..core.apply",
+            "..core.checkpoint",
             "..core.erasure",
             "..core.obligation",
             "..core.processor",
-            "..core.replay",
+            "..core.replay..",
             "..core.rerun",
             "..core.restore",
             "..core.retention",

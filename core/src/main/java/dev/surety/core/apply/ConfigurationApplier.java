@@ -9,8 +9,8 @@ import dev.surety.core.obligation.WithheldIndex;
 import dev.surety.core.processor.TrimmedHistory;
 import dev.surety.core.processor.UpgradeBuilds;
 import dev.surety.core.replay.Builds;
-import dev.surety.core.replay.ForgottenVersions;
 import dev.surety.core.replay.RecoveredProviders;
+import dev.surety.core.replay.RestoreVersions;
 import dev.surety.core.restore.RestorePolicy;
 import dev.surety.core.retention.TrimApplier;
 import dev.surety.core.state.CommandResult;
@@ -77,7 +77,7 @@ public final class ConfigurationApplier {
         RecoveredProviders.storeRecoveredVersions(state, configuration);
         // The entry that raises the feature version has the old one, but no old release applies it.
         if (Rule.RECOVERED_VERSIONS.holdsAt(configuration.getFeatureVersion())) {
-          header.setRecoveredProcessors(ForgottenVersions.recordRecovery(state.getHeader()));
+          header.setRecoveredProcessors(RestoreVersions.recordRecovery(state.getHeader()));
         }
       }
     }
@@ -94,7 +94,7 @@ public final class ConfigurationApplier {
         && Rule.RECOVERED_VERSIONS.holdsAt(configuration.getFeatureVersion())) {
       header.setSecondVersionAtMs(nowMs);
       if (old.getRecoveryCount() > 0 && !header.hasRecoveredProcessors()) {
-        header.setRecoveredProcessors(ForgottenVersions.recordEarlierRecoveries(state.getHeader()));
+        header.setRecoveredProcessors(RestoreVersions.recordEarlierRecoveries(state.getHeader()));
       }
     }
     Set<String> offeredNames =

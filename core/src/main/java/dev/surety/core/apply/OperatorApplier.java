@@ -1,19 +1,20 @@
 package dev.surety.core.apply;
 
+import dev.surety.core.checkpoint.FailureDecisions;
 import dev.surety.core.effect.Contracts;
 import dev.surety.core.effect.EffectRules;
 import dev.surety.core.effect.PendingReplies;
 import dev.surety.core.effect.ProviderSettings;
+import dev.surety.core.obligation.ObligationRecovery;
 import dev.surety.core.obligation.ObligationWriter;
 import dev.surety.core.obligation.OutcomeResolutions;
 import dev.surety.core.obligation.WithheldApplier;
 import dev.surety.core.obligation.WithheldIndex;
 import dev.surety.core.port.ProviderGateway;
-import dev.surety.core.processor.FailureDecisions;
 import dev.surety.core.processor.TimerApplier;
-import dev.surety.core.replay.ForgottenRecords;
 import dev.surety.core.replay.RestoredDoubts;
-import dev.surety.core.replay.UnnamedFailures;
+import dev.surety.core.replay.command.RestoreCopies;
+import dev.surety.core.replay.command.UnnamedFailures;
 import dev.surety.core.rerun.RerunRules;
 import dev.surety.core.rerun.ResubmitRules;
 import dev.surety.core.restore.RestorePolicy;
@@ -73,7 +74,7 @@ final class OperatorApplier {
       return rejectUnlessObligation(offset, "The obligation already has an outcome");
     }
 
-    if (!stream.state.canCancel(obligation)) {
+    if (!ObligationRecovery.canCancel(stream.state, obligation)) {
       return rejectAsConflict(
           SentEvents.isProvider(obligation.getProvider())
               ? "A sent event cannot be cancelled, because its stream may have it already"
@@ -279,8 +280,8 @@ final class OperatorApplier {
     StreamRecord source = stream.createRecord().build();
     String keyScope = "";
     if (RestoredDoubts.mayRepeatWork(stream.state, record.getRecoveryCount())) {
-      source = ForgottenRecords.selectCopySource(stream, record);
-      keyScope = ForgottenRecords.selectCopyKeyScope(stream, record);
+      source = RestoreCopies.selectCopySource(stream, record);
+      keyScope = RestoreCopies.selectCopyKeyScope(stream, record);
     }
     ObligationRecorded.Builder copy =
         ObligationRecorded.newBuilder()

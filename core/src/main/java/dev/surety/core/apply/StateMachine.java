@@ -1,6 +1,9 @@
 package dev.surety.core.apply;
 
 import com.google.protobuf.ByteString;
+import dev.surety.core.checkpoint.CheckpointApplier;
+import dev.surety.core.checkpoint.FailureApplier;
+import dev.surety.core.checkpoint.ResetApplier;
 import dev.surety.core.erasure.ErasureApplier;
 import dev.surety.core.erasure.PurgeApplier;
 import dev.surety.core.memory.PartitionMemory;
@@ -9,11 +12,9 @@ import dev.surety.core.obligation.CleanupApplier;
 import dev.surety.core.obligation.EffectApplier;
 import dev.surety.core.obligation.LaneHoldApplier;
 import dev.surety.core.obligation.ObligationIndexes;
+import dev.surety.core.obligation.ObligationRecovery;
 import dev.surety.core.obligation.SentEventApplier;
 import dev.surety.core.port.TimeRange;
-import dev.surety.core.processor.CheckpointApplier;
-import dev.surety.core.processor.FailureApplier;
-import dev.surety.core.processor.ResetApplier;
 import dev.surety.core.processor.StateChunks;
 import dev.surety.core.processor.TimerApplier;
 import dev.surety.core.processor.UpgradeBuilds;
@@ -65,7 +66,7 @@ public final class StateMachine {
 
   public StateMachine(BaseStore store, long hashSeed, PartitionMemory memory) {
     this.memory = memory;
-    state = new PartitionState(store, hashSeed, memory);
+    state = new PartitionState(store, hashSeed, memory, ObligationRecovery::accountForRecovery);
     FeatureVersions.requireSupported("The stored state", state.getFeatureVersion());
     flushedIndex = state.getAppliedIndex();
   }

@@ -1,7 +1,7 @@
 package dev.surety.core.dispatch;
 
 import com.google.protobuf.ByteString;
-import dev.surety.core.processor.StateChunks;
+import dev.surety.core.state.CheckpointPhases;
 import dev.surety.core.state.PartitionState;
 import dev.surety.core.state.SpilledValues;
 import dev.surety.core.state.StreamKeys;
@@ -40,7 +40,7 @@ public final class StateLoad {
   private int unreadCount;
 
   public StateLoad(StreamKeys keys, Checkpoint checkpoint) {
-    StateChunks.requireMerged(checkpoint);
+    CheckpointPhases.requireMerged(checkpoint);
     this.keys = keys;
     firstCheckpoint = checkpoint;
     epoch = checkpoint.getEpoch();

@@ -122,7 +122,7 @@ public final class BarrierApplier {
   }
 
   /** Returns {@code stored} with the attempt that its reservation stands for after a recovery. */
-  public static OpenObligation addLostAttempt(PartitionState state, OpenObligation stored) {
+  static OpenObligation addLostAttempt(PartitionState state, OpenObligation stored) {
     for (LostSuffix suffix : state.getArchive().getLostSuffixesList()) {
       if (Reservations.isValidInEpoch(stored, suffix.getEpoch())) {
         ProviderDefinition provider =

@@ -6,8 +6,8 @@ import dev.surety.core.effect.EvidenceRules;
 import dev.surety.core.effect.PendingReplies;
 import dev.surety.core.effect.Reservations;
 import dev.surety.core.effect.Step;
-import dev.surety.core.replay.ForgottenAttempts;
-import dev.surety.core.replay.ForgottenRecords;
+import dev.surety.core.replay.RestoreAttempts;
+import dev.surety.core.replay.RestoreRecords;
 import dev.surety.core.state.CommandResult;
 import dev.surety.core.state.PartitionState;
 import dev.surety.core.state.ProviderVersions;
@@ -104,7 +104,7 @@ public final class EffectApplier {
         && evidence.getCallKind() == CallKind.CALL_KIND_ABORT
         && stream.state.isApplying(Rule.ABORT_AS_PROOF)
         && EffectRules.needsAbortForProof(obligation, contract)
-        && ForgottenAttempts.allowsAbortAsProof(obligation, contract)) {
+        && RestoreAttempts.allowsAbortAsProof(obligation, contract)) {
       String message =
           EffectRules.hasInconclusiveSend(obligation)
               ? "The request was aborted, because its reply was inconclusive"
@@ -120,8 +120,7 @@ public final class EffectApplier {
     boolean followsPolicy = stream.state.isApplying(Rule.WITHHELD_WORK);
     if (!followsPolicy) {
       transition =
-          ForgottenAttempts.limitToRetention(
-              obligation, contract, evidence, transition, stream.now);
+          RestoreAttempts.limitToRetention(obligation, contract, evidence, transition, stream.now);
     }
     OpenObligation result = transition.obligation();
     if (stream.state.hasBarrier()) {
@@ -151,7 +150,7 @@ public final class EffectApplier {
           result,
           followsPolicy
               ? transition.outcome()
-              : ForgottenRecords.limitFulfilment(stream, offset, result, transition.outcome()));
+              : RestoreRecords.limitFulfilment(stream, offset, result, transition.outcome()));
     } else {
       ObligationWriter.updateObligation(stream, offset, result);
     }
@@ -266,8 +265,8 @@ public final class EffectApplier {
     return EffectRules.decideStep(obligation, provider, stream.now, lapsed, true) == Step.GIVE_UP
         || (stream.state.isApplying(Rule.FINAL_DOUBTS)
             && ((EffectRules.isDoubtFinal(obligation, provider.getContract(), lapsed)
-                    && !ForgottenAttempts.hasOpenAttempt(obligation))
-                || ForgottenAttempts.isWithheldForGood(
+                    && !RestoreAttempts.hasOpenAttempt(obligation))
+                || RestoreAttempts.isWithheldForGood(
                     obligation, provider.getContract(), stream.now, lapsed)));
   }
 

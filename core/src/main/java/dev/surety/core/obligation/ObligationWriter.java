@@ -1,10 +1,11 @@
 package dev.surety.core.obligation;
 
 import dev.surety.core.effect.EffectRules;
+import dev.surety.core.effect.EvidenceRules.Transition;
 import dev.surety.core.effect.Reservations;
 import dev.surety.core.record.TraceContexts;
-import dev.surety.core.replay.ForgottenAttempts;
-import dev.surety.core.replay.ForgottenRecords;
+import dev.surety.core.replay.RestoreAttempts;
+import dev.surety.core.replay.RestoreRecords;
 import dev.surety.core.replay.RestoredDoubts;
 import dev.surety.core.restore.RestorePolicy;
 import dev.surety.core.state.ProviderVersions;
@@ -75,7 +76,7 @@ public final class ObligationWriter {
     if (RestoredDoubts.mayRepeatWork(stream.state, recoveryCount)) {
       open.setRecordedAgain(true)
           .setSourceTimeMs(
-              Math.min(open.getSourceTimeMs(), ForgottenAttempts.getEarliestTimeMs(source)));
+              Math.min(open.getSourceTimeMs(), RestoreAttempts.getEarliestTimeMs(source)));
     }
     if (SentEvents.isProvider(request.getProvider())) {
       SentEventApplier.prepareObligation(stream, recorded, open, source);
@@ -90,7 +91,7 @@ public final class ObligationWriter {
     StreamRecord record =
         (followsPolicy
                 ? stream.createDescendant(source)
-                : ForgottenRecords.createRecordedRecord(stream, source))
+                : RestoreRecords.createRecordedRecord(stream, source))
             .setObligationRecorded(recorded)
             .build();
     long offset = stream.appendRecord(record);
@@ -116,7 +117,7 @@ public final class ObligationWriter {
     ProviderCounts.Builder counts = stream.state.editCounts(request.getProvider());
     counts.setOpenCount(counts.getOpenCount() + 1);
     if (!followsPolicy) {
-      ForgottenRecords.withholdIfAmbiguous(stream, offset, source);
+      withholdIfAmbiguous(stream, offset, source);
     } else if (open.getWithheld() && !open.getInWithheldLoop()) {
       settleObligation(stream, offset, open.build(), WithheldApplier.WITHHELD_OUTCOME);
     }
@@ -174,7 +175,7 @@ public final class ObligationWriter {
     StreamRecord.Builder settledRecord =
         stream.state.isApplying(Rule.WITHHELD_WORK)
             ? stream.createDescendant(record)
-            : ForgottenRecords.createSettledRecord(stream, record, obligation, outcome);
+            : RestoreRecords.createSettledRecord(stream, record, obligation, outcome);
     if (stream.state.isApplying(Rule.SOURCE_EVENTS)) {
       settled
           .setSourceOffset(recorded.getSourceOffset())
@@ -315,7 +316,7 @@ public final class ObligationWriter {
         next.clearPreviousOffset();
         ends.setHeadOffset(removed.getNextOffset());
         if (removed.getDoubtWatchedMs() > 0 && !stream.state.isApplying(Rule.WITHHELD_WORK)) {
-          ForgottenAttempts.continueDoubtWatch(
+          RestoreAttempts.continueDoubtWatch(
               removed,
               next,
               stream.state.getProvider(next.build()),
@@ -367,5 +368,17 @@ public final class ObligationWriter {
 
   private static Key createSupersedeKey(StreamWriter stream, String processorId, String key) {
     return stream.keys.createKey(Table.SUPERSEDE_KEYS, processorId, key);
+  }
+
+  private static void withholdIfAmbiguous(StreamWriter stream, long offset, StreamRecord source) {
+    Transition transition = RestoreRecords.decideWithholding(stream, offset, source);
+    if (transition == null) {
+      return;
+    }
+    if (transition.outcome() == null) {
+      updateObligation(stream, offset, transition.obligation());
+    } else {
+      settleObligation(stream, offset, transition.obligation(), transition.outcome());
+    }
   }
 }

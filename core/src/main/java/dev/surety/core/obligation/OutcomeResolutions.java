@@ -2,7 +2,7 @@ package dev.surety.core.obligation;
 
 import dev.surety.core.effect.EffectRules;
 import dev.surety.core.effect.EvidenceRules;
-import dev.surety.core.replay.ForgottenAttempts;
+import dev.surety.core.replay.RestoreAttempts;
 import dev.surety.core.state.CommandResult;
 import dev.surety.core.state.PartitionState;
 import dev.surety.core.state.StateObserver;
@@ -151,7 +151,7 @@ public final class OutcomeResolutions {
   public static boolean isUnknownAfterRestore(StreamWriter stream, ObligationRecorded recorded) {
     ObligationSettled settled = getSettled(stream, recorded);
     return settled.getOutcome().getCause() == Cause.CAUSE_OUTCOME_UNKNOWN
-        && ForgottenAttempts.hasOpenAttempt(
+        && RestoreAttempts.hasOpenAttempt(
             OpenObligation.newBuilder().setHistory(settled.getHistory()).build());
   }
 
@@ -305,7 +305,7 @@ public final class OutcomeResolutions {
     OpenObligation last =
         OpenObligation.newBuilder().setHistory(getSettled(stream, recorded).getHistory()).build();
     if (evidence.getKind() == EvidenceKind.EVIDENCE_KIND_ABORTED
-        && ForgottenAttempts.hasOpenAttempt(last)) {
+        && RestoreAttempts.hasOpenAttempt(last)) {
       return null; // The provider may have pruned the effect.
     }
     Outcome outcome =

@@ -84,7 +84,7 @@ public final class Failures {
             && UpgradeBuilds.isUpgradeBuild(state, checkpoint.getProcessorId(), buildId);
   }
 
-  static long computeId(String stream, ProcessorFailure failure) {
+  public static long computeId(String stream, ProcessorFailure failure) {
     String identity =
         String.join(
             "\0",

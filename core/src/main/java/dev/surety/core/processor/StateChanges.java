@@ -3,8 +3,9 @@ package dev.surety.core.processor;
 import dev.surety.core.replay.CodeRevision;
 import dev.surety.core.replay.EntryMarks;
 import dev.surety.core.replay.StateWriters;
-import dev.surety.core.state.DerivedIds;
 import dev.surety.core.state.SpilledValues;
+import dev.surety.core.state.StateHashes;
+import dev.surety.core.state.StateUpdate;
 import dev.surety.core.state.StreamWriter;
 import dev.surety.core.state.Table;
 import dev.surety.core.store.Key;
@@ -13,8 +14,6 @@ import dev.surety.protocol.EntryWriters;
 import dev.surety.protocol.Rule;
 import dev.surety.protocol.SpilledValue;
 import dev.surety.protocol.StateEntry;
-import java.nio.ByteBuffer;
-import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -57,7 +56,7 @@ public final class StateChanges implements StateUpdate {
    * @param splicedValues have keys that {@code checkpoint} lists and {@code changes} lack
    * @param revision the code that made {@code changes}, or null from {@link Rule#BUILD_IDS} on
    */
-  StateChanges(
+  public StateChanges(
       StreamWriter stream,
       Checkpoint checkpoint,
       List<StateEntry> changes,
@@ -110,14 +109,6 @@ public final class StateChanges implements StateUpdate {
     return hashDifference;
   }
 
-  public static long computeHash(StateEntry entry) {
-    MessageDigest digest = DerivedIds.createDigest();
-    digest.update(entry.getKeyBytes().asReadOnlyByteBuffer());
-    digest.update((byte) 0);
-    digest.update(entry.getValueJson().asReadOnlyByteBuffer());
-    return ByteBuffer.wrap(digest.digest()).getLong();
-  }
-
   @Override
   public void storeInto(Checkpoint.Builder result) {
     if (!spilledDeletions.isEmpty() || !spilledInsertions.isEmpty()) {
@@ -166,8 +157,8 @@ public final class StateChanges implements StateUpdate {
     if (computesHashes) {
       StateEntry stored = SpilledValues.getStoredEntry(stream.state, stream.keys, checkpoint, old);
       hashDifference +=
-          computeHash(SpilledValues.applySplices(old, stored))
-              - computeHash(SpilledValues.applySplices(spliced, stored));
+          StateHashes.computeHash(SpilledValues.applySplices(old, stored))
+              - StateHashes.computeHash(SpilledValues.applySplices(spliced, stored));
     }
   }
 
@@ -192,7 +183,7 @@ public final class StateChanges implements StateUpdate {
     }
     if (old != null) {
       stateBytes -= EntryWriters.measureEntry(old);
-      hashDifference += computesHashes ? computeHash(old) : 0;
+      hashDifference += computesHashes ? StateHashes.computeHash(old) : 0;
       updatesOfNewerEntries.set(
           index,
           revision != null
@@ -206,7 +197,7 @@ public final class StateChanges implements StateUpdate {
     StateEntry entry = changes.get(index);
     int size = EntryWriters.measureEntry(entry);
     stateBytes += size;
-    hashDifference -= computesHashes ? computeHash(entry) : 0;
+    hashDifference -= computesHashes ? StateHashes.computeHash(entry) : 0;
     if (inlineBytes + size <= MAX_INLINE_BYTES) {
       inlineEntries.put(entry.getKey(), createEntry(index));
       inlineBytes += size;

@@ -3,6 +3,7 @@ package dev.surety.core.processor;
 import com.google.protobuf.BytesValue;
 import dev.surety.core.replay.CodeRevision;
 import dev.surety.core.state.CommandResult;
+import dev.surety.core.state.StateUpdate;
 import dev.surety.core.state.StreamWriter;
 import dev.surety.core.state.Table;
 import dev.surety.core.store.Key;
@@ -32,7 +33,7 @@ public final class StateChunks implements StateUpdate {
   /**
    * @param commit has {@code state_totals}, and at most one encoded change for each key
    */
-  StateChunks(StreamWriter stream, Commit commit, @Nullable CodeRevision revision) {
+  public StateChunks(StreamWriter stream, Commit commit, @Nullable CodeRevision revision) {
     this.stream = stream;
     this.commit = commit;
     this.revision = revision;
@@ -41,13 +42,6 @@ public final class StateChunks implements StateUpdate {
 
   public static int countChunks(int changeCount) {
     return Math.ceilDiv(changeCount, CHUNK_CHANGE_COUNT);
-  }
-
-  public static void requireMerged(Checkpoint checkpoint) {
-    if (checkpoint.hasUnmergedChanges()) {
-      throw new IllegalStateException(
-          "checkpoint: expected no unmerged_changes, actual " + checkpoint.getUnmergedChanges());
-    }
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.surety.core.processor;
 
 import dev.surety.core.state.PartitionState;
 import dev.surety.core.state.SpilledValues;
+import dev.surety.core.state.StateHashes;
 import dev.surety.core.state.StreamKeys;
 import dev.surety.protocol.Checkpoint;
 import dev.surety.protocol.EntryWriters;
@@ -44,15 +45,15 @@ public final class StateMeasurement {
     int endIndex = Math.min(changes.size(), index + StateChunks.CHUNK_CHANGE_COUNT);
     for (; index < endIndex; index++) {
       StateEntry change = changes.get(index);
-      keyHashes[index] = StateChanges.computeHash(change.toBuilder().clearValueJson().build());
+      keyHashes[index] = StateHashes.computeHash(change.toBuilder().clearValueJson().build());
       StateEntry old = findEntry(change.getKey());
       if (old != null) {
         stateBytes -= EntryWriters.measureEntry(old);
-        hashDifference += StateChanges.computeHash(old);
+        hashDifference += StateHashes.computeHash(old);
       }
       if (!change.getValueJson().isEmpty()) {
         stateBytes += EntryWriters.measureEntry(change);
-        hashDifference -= StateChanges.computeHash(change);
+        hashDifference -= StateHashes.computeHash(change);
       }
     }
     return index == changes.size();

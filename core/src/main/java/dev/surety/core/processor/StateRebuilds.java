@@ -2,6 +2,8 @@ package dev.surety.core.processor;
 
 import dev.surety.core.replay.Builds;
 import dev.surety.core.state.PartitionState;
+import dev.surety.core.state.StateHashes;
+import dev.surety.core.state.StateUpdate;
 import dev.surety.core.state.StreamWriter;
 import dev.surety.protocol.Checkpoint;
 import dev.surety.protocol.CheckpointOrBuilder;
@@ -50,7 +52,7 @@ public final class StateRebuilds {
             != checkpoint.getRebuildAtBuildNumber() - 1;
   }
 
-  static void recordReset(
+  public static void recordReset(
       PartitionState state,
       Checkpoint previous,
       Checkpoint.Builder result,
@@ -67,11 +69,11 @@ public final class StateRebuilds {
     }
     if (result.hasRerunStateDifference()) {
       addDifference(
-          result, removedEntries.get().stream().mapToLong(StateChanges::computeHash).sum());
+          result, removedEntries.get().stream().mapToLong(StateHashes::computeHash).sum());
     }
   }
 
-  static void recordCommit(
+  public static void recordCommit(
       PartitionState state,
       Checkpoint previous,
       Checkpoint.Builder result,
@@ -100,7 +102,7 @@ public final class StateRebuilds {
   }
 
   /** Ends the rebuild of {@code rebuilding_build_id} if it has reached its end. */
-  static void finishRebuild(StreamWriter stream, String processorId) {
+  public static void finishRebuild(StreamWriter stream, String processorId) {
     Checkpoint checkpoint = Objects.requireNonNull(stream.findCheckpoint(processorId));
     if (checkpoint.getRebuildRequired() || isUnfinished(checkpoint)) {
       return;
@@ -123,7 +125,7 @@ public final class StateRebuilds {
   }
 
   /** Lets every build continue the rebuilt state. */
-  static void keepState(Checkpoint.Builder checkpoint) {
+  public static void keepState(Checkpoint.Builder checkpoint) {
     checkpoint.clearRebuildAtVersion().clearRebuildAtBuildNumber().clearRebuiltByBuildId();
   }
 

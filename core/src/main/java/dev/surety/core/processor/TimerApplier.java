@@ -1,6 +1,6 @@
 package dev.surety.core.processor;
 
-import dev.surety.core.replay.ForgottenAttempts;
+import dev.surety.core.replay.RestoreAttempts;
 import dev.surety.core.replay.RestoredDoubts;
 import dev.surety.core.state.CommandResult;
 import dev.surety.core.state.StreamWriter;
@@ -20,7 +20,7 @@ import dev.surety.protocol.TraceContext;
 public final class TimerApplier {
   private TimerApplier() {}
 
-  static void applyChange(
+  public static void applyChange(
       StreamWriter stream,
       String processorId,
       TimerChange change,
@@ -46,7 +46,7 @@ public final class TimerApplier {
               .setWithheldDepth(source.getWithheldDepth());
       if (RestoredDoubts.mayRepeatWork(stream.state, source.getRecoveryCount())) {
         builder.setForgottenTime(
-            ForgottenAttempts.boundTimer(source, change.getDueAtMs() - stream.nowMs));
+            RestoreAttempts.boundTimer(source, change.getDueAtMs() - stream.nowMs));
       }
       if (stream.state.isApplying(Rule.TIMER_ORIGINS)) {
         builder.setOrigin(origin);

@@ -54,7 +54,7 @@ public final class TrimmedHistory {
   }
 
   /** Lets the processor start at the stream's first offset. */
-  static void acceptRemainder(StreamWriter stream, Checkpoint.Builder checkpoint) {
+  public static void acceptRemainder(StreamWriter stream, Checkpoint.Builder checkpoint) {
     long firstOffset = stream.getFirstOffset();
     checkpoint
         .setStartOffset(Math.max(checkpoint.getStartOffset(), firstOffset))

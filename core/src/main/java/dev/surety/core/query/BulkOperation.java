@@ -1,10 +1,11 @@
 package dev.surety.core.query;
 
+import dev.surety.core.checkpoint.FailureDecisions;
 import dev.surety.core.dispatch.Dispatcher;
 import dev.surety.core.effect.EffectRules;
 import dev.surety.core.leader.LeaderContext;
+import dev.surety.core.obligation.ObligationRecovery;
 import dev.surety.core.processor.DiscardedTimers;
-import dev.surety.core.processor.FailureDecisions;
 import dev.surety.core.processor.Failures;
 import dev.surety.core.state.CommandResult;
 import dev.surety.core.state.PartitionState;
@@ -172,7 +173,7 @@ final class BulkOperation {
       BulkItem.Builder item =
           page.addItemsBuilder().setStream(stream).setOffset(offset).setObligationOffset(offset);
       OpenObligation open = state.accountForRecovery(new StreamKeys(stream), offset, entry.value());
-      if (!state.canCancel(open)) {
+      if (!ObligationRecovery.canCancel(state, open)) {
         item.setRefusal("too_late");
       } else if (EffectRules.isWithdrawn(open)) {
         item.setRefusal("already_withdrawn");

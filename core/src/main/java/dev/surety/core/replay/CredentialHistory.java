@@ -37,7 +37,7 @@ public final class CredentialHistory {
         && state.hasCommitted(Rule.CREDENTIAL_HISTORY)
         && obligation.getSettingsVersion() == 0
         && EffectRules.getPinnedFingerprint(obligation) == 0
-        && ForgottenAttempts.hasOpenAttempt(obligation);
+        && RestoreAttempts.hasOpenAttempt(obligation);
   }
 
   public static CommandResult applyCredentials(PartitionState state, RecordCredentials command) {
@@ -86,7 +86,7 @@ public final class CredentialHistory {
     }
     if (state.getConfiguration().getRecoveryCount() == 0
         || obligation.getSettingsVersion() != 0
-        || !ForgottenAttempts.isUnsentSinceRecovery(obligation)) {
+        || !RestoreAttempts.isUnsentSinceRecovery(obligation)) {
       return obligation;
     }
     List<Long> recorded = listEarlierFingerprints(state, obligation, 0);

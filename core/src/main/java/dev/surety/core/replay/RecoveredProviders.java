@@ -55,7 +55,7 @@ public final class RecoveredProviders {
       PartitionState state, OpenObligation obligation, int accountedCount) {
     if (state.getConfiguration().getRecoveryCount() == 0
         || obligation.getKeyWindowClosed()
-        || !ForgottenAttempts.hasOpenAttempt(obligation)) {
+        || !RestoreAttempts.hasOpenAttempt(obligation)) {
       return obligation;
     }
     String name = obligation.getProvider();
@@ -74,7 +74,7 @@ public final class RecoveredProviders {
       // version 1 kept only the latest entry.
       isProvable =
           ProviderSettings.haveSameSettings(pinned, current, account)
-              && !ForgottenAttempts.isRetentionUnknown(pinned)
+              && !RestoreAttempts.isRetentionUnknown(pinned)
               && latest != null
               && IntStream.range(accountedCount + 1, state.getConfiguration().getRecoveryCount())
                   .allMatch(count -> isCurrent.test(findRecovered(state, name, count)));

@@ -24,7 +24,7 @@ public final class RestoredDoubts {
 
   public static boolean canCancel(PartitionState state, OpenObligation obligation) {
     return state.isApplying(Rule.RECOVERY_BOUNDS)
-        && ForgottenAttempts.isUnsentSinceRecovery(obligation);
+        && RestoreAttempts.isUnsentSinceRecovery(obligation);
   }
 
   /** Whether a forgotten history may also have done the work that has {@code recoveryCount}. */
@@ -37,7 +37,7 @@ public final class RestoredDoubts {
   /** Whether a forgotten history may have applied another request under this obligation's key. */
   static boolean mayShareKey(
       PartitionState state, StreamKeys keys, long offset, OpenObligation obligation) {
-    return ForgottenAttempts.hasOpenAttempt(obligation)
+    return RestoreAttempts.hasOpenAttempt(obligation)
         && state.log.getStoredRecord(keys, offset).getForgottenTime().getMayShareKey();
   }
 
@@ -53,7 +53,7 @@ public final class RestoredDoubts {
                 .setEarliestMs(timer.getDueAtMs())
                 .setIsStoredTimer(true)
                 .build();
-    return ForgottenAttempts.mayHaveReached(
+    return RestoreAttempts.mayHaveReached(
             time.getEarliestMs(), stream.state.getHeader().getRecoveredAtMs())
         ? stream.createRecord(timer.getRecoveryCount()).setForgottenTime(time)
         : stream.createRecord();
@@ -73,7 +73,7 @@ public final class RestoredDoubts {
         state.isApplyingUnversionedEntry()
             ? Attempts.assumeForgottenAttempt(
                 stored, provider, state.getHeader().getRecoveredAtMs())
-            : ForgottenAttempts.addDoubt(stored, provider, state.getHeader().getRecoveredAtMs());
+            : RestoreAttempts.addDoubt(stored, provider, state.getHeader().getRecoveredAtMs());
     OpenObligation.Builder result = accounted.toBuilder().setRecoveryCount(recoveryCount);
     long fingerprint = CredentialHistory.getForgottenFingerprint(state, stored);
     return (fingerprint == 0 ? result : result.setCredentialFingerprint(fingerprint)).build();

@@ -1,9 +1,9 @@
 package dev.surety.core.replay;
 
-import dev.surety.core.processor.StateChanges;
-import dev.surety.core.processor.StateUpdate;
-import dev.surety.core.rerun.SupersedeKeyScan;
+import dev.surety.core.state.CheckpointPhases;
 import dev.surety.core.state.PartitionState;
+import dev.surety.core.state.StateHashes;
+import dev.surety.core.state.StateUpdate;
 import dev.surety.protocol.Checkpoint;
 import dev.surety.protocol.CheckpointOrBuilder;
 import dev.surety.protocol.ProcessorDefinition;
@@ -59,7 +59,7 @@ public final class StateWriters {
     if (previous.getStateVersion() != result.getStateVersion()) {
       result.clearRerunStateDifference();
     } else if (previous.hasRerunStateDifference()) {
-      addDifference(result, removedEntries.stream().mapToLong(StateChanges::computeHash).sum());
+      addDifference(result, removedEntries.stream().mapToLong(StateHashes::computeHash).sum());
     }
   }
 
@@ -84,7 +84,7 @@ public final class StateWriters {
     if (!previous.hasRerunStateDifference()) {
       return;
     }
-    boolean isKeyScan = SupersedeKeyScan.isActive(previous);
+    boolean isKeyScan = CheckpointPhases.isScanningKeys(previous);
     // After a change by the newest writer, the state before the rerun is not the one to preserve.
     if ((result.getCursor() > rebuildEndOffset && !isKeyScan)
         || (!isOlderCode && !changes.isEmpty())) {

@@ -2,12 +2,13 @@ package dev.surety.core.rerun;
 
 import dev.surety.core.effect.EffectRules;
 import dev.surety.core.obligation.ObligationWriter;
-import dev.surety.core.processor.CheckpointApplier;
+import dev.surety.core.processor.EventOutputs;
 import dev.surety.core.processor.TrimmedHistory;
 import dev.surety.core.record.RecordEvents;
 import dev.surety.core.replay.Builds;
 import dev.surety.core.replay.StateWriters;
 import dev.surety.core.replay.TimerOrigins;
+import dev.surety.core.state.CheckpointPhases;
 import dev.surety.core.state.CommandResult;
 import dev.surety.core.state.DerivedIds;
 import dev.surety.core.state.HeadUpdater;
@@ -80,7 +81,7 @@ public final class RerunApplier {
 
   /** Completes the marked events that {@code commit} moves the cursor of {@code previous} over. */
   public static void applyCommit(StreamWriter stream, Checkpoint previous, Commit commit) {
-    if (SupersedeKeyScan.isActive(previous)) {
+    if (CheckpointPhases.isScanningKeys(previous)) {
       continueKeyScan(stream, previous, commit);
       return;
     }
@@ -177,7 +178,7 @@ public final class RerunApplier {
 
   /** Lets {@code request} join the rerun of its version, or replace that of another version. */
   private static void addRequestId(Checkpoint.Builder checkpoint, RequestRerun request) {
-    boolean wasScanning = SupersedeKeyScan.isActive(checkpoint);
+    boolean wasScanning = CheckpointPhases.isScanningKeys(checkpoint);
     if (checkpoint.hasRerunVersion()
         && checkpoint.getRerunVersion() != request.getProcessorVersion()) {
       clearRerun(checkpoint);
@@ -291,12 +292,11 @@ public final class RerunApplier {
         new RerunRules(stream, processorId).predatesLoss(source)
             ? stream.createRecord().build()
             : source;
-    TraceContext trace = CheckpointApplier.getOutputTrace(stream, commit, output, source);
+    TraceContext trace = EventOutputs.getOutputTrace(stream, commit, output, source);
     List<Long> offsets = new ArrayList<>();
     for (int index = 0; index < output.getObligationsCount(); index++) {
       ObligationRecorded.Builder recorded =
-          CheckpointApplier.createObligation(stream, commit, output, index, trace, ids)
-              .setRerun(true);
+          EventOutputs.createObligation(stream, commit, output, index, trace, ids).setRerun(true);
       String key = recorded.getRequest().getSupersedeKey();
       boolean superseded = isHeldByLaterEvent(stream, processorId, key, sourceOffset);
       if (superseded) {

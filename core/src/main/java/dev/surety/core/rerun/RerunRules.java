@@ -5,6 +5,7 @@ import dev.surety.core.processor.TimerOwnership;
 import dev.surety.core.replay.CodeRevision;
 import dev.surety.core.replay.RestoredDoubts;
 import dev.surety.core.replay.TimerOrigins;
+import dev.surety.core.state.CheckpointPhases;
 import dev.surety.core.state.HeadUpdater;
 import dev.surety.core.state.PartitionState;
 import dev.surety.core.state.StateObserver;
@@ -99,8 +100,8 @@ public final class RerunRules {
     long endOffset = stream.getAbsenceOffset(processorId);
     return checkpoint != null
             && (checkpoint.getCursor() < checkpoint.getPendingEnd()
-                || SupersedeKeyScan.isActive(checkpoint))
-        ? Math.min(endOffset, SupersedeKeyScan.getProcessedEndOffset(checkpoint))
+                || CheckpointPhases.isScanningKeys(checkpoint))
+        ? Math.min(endOffset, CheckpointPhases.getProcessedEndOffset(checkpoint))
         : endOffset;
   }
 

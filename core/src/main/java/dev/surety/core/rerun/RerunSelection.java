@@ -1,5 +1,6 @@
 package dev.surety.core.rerun;
 
+import dev.surety.core.state.CheckpointPhases;
 import dev.surety.core.state.PartitionState;
 import dev.surety.core.state.StreamKeys;
 import dev.surety.protocol.Checkpoint;
@@ -71,7 +72,7 @@ public final class RerunSelection {
   }
 
   private boolean isInKeyScan() {
-    return SupersedeKeyScan.isActive(checkpoint);
+    return CheckpointPhases.isScanningKeys(checkpoint);
   }
 
   private boolean isPending(long offset) {

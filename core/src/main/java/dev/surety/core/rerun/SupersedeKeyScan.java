@@ -5,10 +5,8 @@ import dev.surety.core.state.Table;
 import dev.surety.core.store.Key;
 import dev.surety.protocol.Cause;
 import dev.surety.protocol.Checkpoint;
-import dev.surety.protocol.CheckpointOrBuilder;
 import dev.surety.protocol.EventOutput;
 import dev.surety.protocol.ObligationRequest;
-import dev.surety.protocol.RerunPhase;
 import dev.surety.protocol.ScannedKey;
 import org.jspecify.annotations.Nullable;
 
@@ -17,16 +15,6 @@ import org.jspecify.annotations.Nullable;
  * The stream cannot tell, because a cancellation that found no open obligation left no record.
  */
 public record SupersedeKeyScan(StreamWriter stream, Checkpoint checkpoint) {
-  public static boolean isActive(CheckpointOrBuilder checkpoint) {
-    return checkpoint.getRerunPhase() == RerunPhase.RERUN_PHASE_KEY_SCAN;
-  }
-
-  /** Returns the first offset that has not had its turn. A scan's cursor can be beyond it. */
-  public static long getProcessedEndOffset(Checkpoint checkpoint) {
-    return isActive(checkpoint)
-        ? checkpoint.getRebuildUntilOffset()
-        : Math.max(checkpoint.getCursor(), checkpoint.getRebuildUntilOffset());
-  }
 
   static boolean hasSupersedeKey(EventOutput output) {
     return output.getObligationsList().stream()

@@ -1,6 +1,5 @@
 package dev.surety.core.state;
 
-import dev.surety.core.rerun.SupersedeKeyScan;
 import dev.surety.protocol.Checkpoint;
 import dev.surety.protocol.Declarations;
 import dev.surety.protocol.Deployments;
@@ -56,7 +55,7 @@ public final class HeadUpdater {
     for (Checkpoint.Builder checkpoint : head.getCheckpointsBuilderList()) {
       if (state.needsRebuild(checkpoint.build()) && !state.isRemoved(checkpoint.getProcessorId())) {
         checkpoint.setCursor(Math.min(checkpoint.getStartOffset(), checkpoint.getPendingEnd() - 1));
-      } else if (SupersedeKeyScan.isActive(checkpoint)) {
+      } else if (CheckpointPhases.isScanningKeys(checkpoint)) {
         checkpoint.setCursor(
             Math.min(checkpoint.getCursor(), checkpoint.getRebuildUntilOffset() - 1));
       }

@@ -6,9 +6,6 @@ import com.google.protobuf.Parser;
 import dev.surety.core.effect.EffectRules;
 import dev.surety.core.effect.ProviderSettings;
 import dev.surety.core.memory.PartitionMemory;
-import dev.surety.core.obligation.BarrierApplier;
-import dev.surety.core.processor.StateChunks;
-import dev.surety.core.replay.RestoredDoubts;
 import dev.surety.core.restore.RestorePolicy;
 import dev.surety.core.store.BaseStore;
 import dev.surety.core.store.BufferedStore;
@@ -54,6 +51,7 @@ public final class PartitionState {
   private final HeadCache heads;
   private final OutcomeLog outcomes;
   private final Erasures erasures;
+  private final RecoveryRules recoveryRules;
   private PartitionHeader header = PartitionHeader.getDefaultInstance();
 
   /** The header includes the whole configuration, so it is encoded only once for each flush. */
@@ -67,7 +65,9 @@ public final class PartitionState {
   private long entryIndex;
   private int entryFeatureVersion = FeatureVersions.LATEST;
 
-  public PartitionState(BaseStore base, long hashSeed, PartitionMemory memory) {
+  public PartitionState(
+      BaseStore base, long hashSeed, PartitionMemory memory, RecoveryRules recoveryRules) {
+    this.recoveryRules = recoveryRules;
     store = new BufferedStore(base, hashSeed, memory);
     heads = new HeadCache(store, memory);
     log = new StreamLog(store, heads, this::getFeatureVersion);
@@ -274,7 +274,7 @@ public final class PartitionState {
 
   /** Returns the inline entries, then the spilled ones. */
   public List<StateEntry> getProcessorState(StreamKeys keys, Checkpoint checkpoint) {
-    StateChunks.requireMerged(checkpoint);
+    CheckpointPhases.requireMerged(checkpoint);
     if (checkpoint.getSpilledEntryCount() == 0) {
       return checkpoint.getInlineStateList();
     }
@@ -298,17 +298,7 @@ public final class PartitionState {
 
   /** Returns the entry {@code stored} of the open-obligation index as of the last recovery. */
   public OpenObligation accountForRecovery(StreamKeys keys, long offset, OpenObligation stored) {
-    if (!isApplying(Rule.WITHHELD_WORK)) {
-      return RestoredDoubts.accountForRecovery(this, stored);
-    }
-    OpenObligation checked =
-        restorePolicy.isChecked(stored)
-            ? stored
-            : restorePolicy.checkObligation(
-                stored,
-                log.getStoredRecord(keys, offset),
-                getCurrentProvider(stored.getProvider()));
-    return checked.getWithheld() ? checked : BarrierApplier.addLostAttempt(this, checked);
+    return recoveryRules.accountForRecovery(this, keys, offset, stored);
   }
 
   public RestorePolicy getRestorePolicy() {
@@ -317,16 +307,6 @@ public final class PartitionState {
 
   public OpenObligation getOpenObligation(StreamKeys keys, long offset) {
     return requireStored(findOpenObligation(keys, offset), "open obligation at offset", offset);
-  }
-
-  /** An operator may also stop an obligation that only a recovery has put in doubt. */
-  public boolean canCancel(OpenObligation obligation) {
-    if (SentEvents.isProvider(obligation.getProvider()) && !obligation.getWithheld()) {
-      return false; // It is delivered without an attempt.
-    }
-    return obligation.getWithheld()
-        || EffectRules.canCancel(obligation, getProvider(obligation).getContract())
-        || RestoredDoubts.canCancel(this, obligation);
   }
 
   /** Scans the keys with {@code prefix}, starting at {@code from} unless that is null. */

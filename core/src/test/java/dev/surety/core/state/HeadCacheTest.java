@@ -3,6 +3,7 @@ package dev.surety.core.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.surety.core.memory.PartitionMemory;
+import dev.surety.core.obligation.ObligationRecovery;
 import dev.surety.core.store.BufferedStore;
 import dev.surety.core.store.MemoryStore;
 import dev.surety.protocol.Checkpoint;
@@ -21,7 +22,12 @@ class HeadCacheTest {
   @Test
   void cachedRecordIsAlwaysTheStoredOne() {
     var random = new SplittableRandom(1);
-    var state = new PartitionState(new MemoryStore(), 1, PartitionMemory.createUnlimited());
+    var state =
+        new PartitionState(
+            new MemoryStore(),
+            1,
+            PartitionMemory.createUnlimited(),
+            ObligationRecovery::accountForRecovery);
     List<StreamRecord> expectedRecords = new ArrayList<>();
     for (long step = 1; step <= 2_000; step++) {
       var stream = new StreamWriter(state, "stream", StateObserver.NONE, step);

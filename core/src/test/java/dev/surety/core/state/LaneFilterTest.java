@@ -3,13 +3,18 @@ package dev.surety.core.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.surety.core.memory.PartitionMemory;
+import dev.surety.core.obligation.ObligationRecovery;
 import dev.surety.core.store.MemoryStore;
 import dev.surety.protocol.FeatureVersions;
 import org.junit.jupiter.api.Test;
 
 class LaneFilterTest {
   private final PartitionState state =
-      new PartitionState(new MemoryStore(), 1, PartitionMemory.createUnlimited());
+      new PartitionState(
+          new MemoryStore(),
+          1,
+          PartitionMemory.createUnlimited(),
+          ObligationRecovery::accountForRecovery);
   private final StreamWriter stream = new StreamWriter(state, "stream", StateObserver.NONE, 0);
 
   @Test

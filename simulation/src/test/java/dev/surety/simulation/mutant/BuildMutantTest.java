@@ -109,19 +109,19 @@ class BuildMutantTest extends MutantTest {
                 "core.MixedCodeTest#newerCodeIsNotParkedIfItHadOnlyBegunTheRebuildOfItsStateVersion")),
         new Mutant(
             "SKIP_OF_A_REBUILD_SKIPS_THE_EVENT",
-            "core.processor.FailureDecisions",
+            "core.checkpoint.FailureDecisions",
             "StateRebuilds.keepState(result);",
             "StateRebuilds.keepState(result.setCursor(offset + 1));",
             Detector.simulate("event is lost|timer is lost|state differs")),
         new Mutant(
             "LATE_SKIP_ANSWERS_ANOTHER_FAILURE",
-            "core.processor.FailureDecisions",
+            "core.checkpoint.FailureDecisions",
             "event.getFailureId() != Failures.getId(failure)",
             "false",
             Detector.runTest("core.MixedCodeTest#skipOfAFailedEventDoesNotDecideOnARebuild")),
         new Mutant(
             "UNNAMED_SKIP_DECIDES_ABOUT_A_REBUILD",
-            "core.processor.FailureDecisions",
+            "core.checkpoint.FailureDecisions",
             "event.getFailureId() == 0",
             "false",
             Detector.runTest("core.MixedCodeTest#skipOfAFailedEventDoesNotDecideOnARebuild")),

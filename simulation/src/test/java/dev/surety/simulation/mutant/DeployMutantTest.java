@@ -59,7 +59,7 @@ class DeployMutantTest extends MutantTest {
             Detector.simulate("output for a past event")),
         new Mutant(
             "REMOVED_TYPE_IS_SKIPPED_SILENTLY",
-            "core.processor.CheckpointApplier",
+            "core.checkpoint.CheckpointApplier",
             "commit.hasUndeclaredEvents()",
             "false",
             Detector.simulate("skipped silently")),

@@ -91,7 +91,7 @@ class RerunMutantTest extends MutantTest {
             simulation),
         new Mutant(
             "NODE_TRUSTS_THE_WORKER_WITH_IMPORTS",
-            "core.processor.CheckpointApplier",
+            "core.checkpoint.CheckpointApplier",
             "source.getImported()",
             "false",
             Detector.runTest(

@@ -28,7 +28,7 @@ class RolloutMutantTest extends MutantTest {
             Detector.runTest("core.RolloutTest#anotherStateVersionWaitsForThePromotion")),
         new Mutant(
             "ABORTED_VERSION_COMMITS",
-            "core.processor.CheckpointApplier",
+            "core.checkpoint.CheckpointApplier",
             "commit.hasProcessorVersion() && Rollouts",
             "false && Rollouts",
             Detector.runTest("core.RolloutTest#abortRejectsAResultInFlight")));

@@ -28,7 +28,7 @@ class StateMutantTest extends MutantTest {
             Detector.runTest("core.MixedCodeTest#rerunComparesValuesWithTheirSplices")),
         new Mutant(
             "RESET_KEEPS_SPLICES",
-            "core.processor.ResetApplier",
+            "core.checkpoint.ResetApplier",
             "result.clearSpilledValues();",
             "",
             Detector.runTest("core.StateSpliceTest#rebuildDiscardsTheSplices")));

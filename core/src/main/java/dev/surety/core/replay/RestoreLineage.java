@@ -6,7 +6,7 @@ import java.util.HashMap;
 import java.util.Map;
 
 /** Derives from their causes which records of a stream have the same order in every history. */
-final class ForgottenLineage {
+final class RestoreLineage {
   private static final int MAX_RECORD_COUNT = 256;
   private static final long MAX_RECORD_BYTES = 1 << 20;
 
@@ -14,7 +14,7 @@ final class ForgottenLineage {
   private final Map<Long, StreamRecord> records = new HashMap<>();
   private long byteCount;
 
-  ForgottenLineage(StreamWriter stream) {
+  RestoreLineage(StreamWriter stream) {
     this.stream = stream;
   }
 

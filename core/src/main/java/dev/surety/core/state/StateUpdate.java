@@ -1,4 +1,4 @@
-package dev.surety.core.processor;
+package dev.surety.core.state;
 
 import dev.surety.protocol.Checkpoint;
 

@@ -1,21 +1,27 @@
-package dev.surety.core.processor;
+package dev.surety.core.checkpoint;
 
 import dev.surety.core.obligation.ObligationWriter;
+import dev.surety.core.processor.EventOutputs;
+import dev.surety.core.processor.StateChanges;
+import dev.surety.core.processor.StateChunks;
+import dev.surety.core.processor.StateRebuilds;
+import dev.surety.core.processor.TimerApplier;
 import dev.surety.core.record.RecordEvents;
 import dev.surety.core.record.TraceContexts;
 import dev.surety.core.replay.Builds;
 import dev.surety.core.replay.CodeRevision;
-import dev.surety.core.replay.ForgottenOrder;
-import dev.surety.core.replay.ForgottenRecords;
+import dev.surety.core.replay.RestoreOrder;
+import dev.surety.core.replay.RestoreRecords;
 import dev.surety.core.replay.StateWriters;
 import dev.surety.core.rerun.IndirectOutputs;
 import dev.surety.core.rerun.ReplacedOutcomes;
 import dev.surety.core.rerun.RerunApplier;
-import dev.surety.core.rerun.SupersedeKeyScan;
+import dev.surety.core.state.CheckpointPhases;
 import dev.surety.core.state.CommandResult;
 import dev.surety.core.state.DerivedIds;
 import dev.surety.core.state.RolloutCounters;
 import dev.surety.core.state.SpilledValues;
+import dev.surety.core.state.StateUpdate;
 import dev.surety.core.state.StreamWriter;
 import dev.surety.core.stream.EmitChains;
 import dev.surety.protocol.Checkpoint;
@@ -58,7 +64,7 @@ public final class CheckpointApplier {
       return CommandResult.STALE;
     }
     stream.state.log.requireRetained(stream.keys, checkpoint.getCursor());
-    boolean isKeyScan = SupersedeKeyScan.isActive(checkpoint);
+    boolean isKeyScan = CheckpointPhases.isScanningKeys(checkpoint);
     long previousOffset = checkpoint.getCursor() - 1;
     for (EventOutput output : commit.getOutputsList()) {
       long offset = output.getSourceOffset();
@@ -162,7 +168,7 @@ public final class CheckpointApplier {
     StreamRecord source =
         followsPolicy
             ? stream.state.log.getRecord(stream.keys, output.getSourceOffset())
-            : ForgottenOrder.readSource(stream, commit, output);
+            : RestoreOrder.readSource(stream, commit, output);
     if (ReplacedOutcomes.isReplaced(stream.state, stream.keys, source)) {
       return;
     }
@@ -186,7 +192,7 @@ public final class CheckpointApplier {
       }
     }
     long sourceTimeMs = RecordEvents.getTimeMs(source);
-    TraceContext trace = getOutputTrace(stream, commit, output, source);
+    TraceContext trace = EventOutputs.getOutputTrace(stream, commit, output, source);
 
     ReplacedOutcomes.recordFollowUp(stream, source, output);
     IndirectOutputs.recordFirstRun(stream, processorId, output);
@@ -195,7 +201,7 @@ public final class CheckpointApplier {
     }
     for (int index = 0; index < output.getObligationsCount(); index++) {
       ObligationRecorded.Builder recorded =
-          createObligation(stream, commit, output, index, trace, ids);
+          EventOutputs.createObligation(stream, commit, output, index, trace, ids);
       ObligationWriter.recordObligation(stream, recorded, sourceTimeMs, source);
     }
     for (int index = 0; index < output.getEmittedEventsCount(); index++) {
@@ -211,7 +217,7 @@ public final class CheckpointApplier {
       StreamRecord.Builder emitted =
           followsPolicy
               ? stream.createDescendant(source)
-              : ForgottenRecords.createEmittedRecord(
+              : RestoreRecords.createEmittedRecord(
                   stream, processorId, output.getSourceOffset(), source);
       EmitChains.setRoot(stream, emitted, output.getSourceOffset(), source);
       stream.appendRecord(emitted.setOriginTimeMs(sourceTimeMs).setEvent(event).build());
@@ -243,38 +249,6 @@ public final class CheckpointApplier {
       TimerApplier.applyChange(
           stream, processorId, change, ids.deriveTimerId(index), origin.build(), trace, source);
     }
-  }
-
-  public static TraceContext getOutputTrace(
-      StreamWriter stream, Commit commit, EventOutput output, StreamRecord source) {
-    if (stream.state.isApplying(Rule.TRACE_CONTEXTS)) {
-      return TraceContexts.deriveOutputContext(
-          TraceContexts.getContext(source), commit, output.getSourceOffset());
-    }
-    return source.hasEvent() ? TraceContexts.getContext(source) : TraceContext.getDefaultInstance();
-  }
-
-  public static ObligationRecorded.Builder createObligation(
-      StreamWriter stream,
-      Commit commit,
-      EventOutput output,
-      int index,
-      TraceContext trace,
-      DerivedIds ids) {
-    ObligationRecorded.Builder recorded =
-        ObligationRecorded.newBuilder()
-            .setRequest(output.getObligations(index))
-            .setIdempotencyKey(ids.deriveIdempotencyKey(index))
-            .setProcessorId(commit.getCondition().getProcessorId())
-            .setSourceOffset(output.getSourceOffset())
-            .setTraceparent(trace.getTraceparent())
-            .setTracestate(trace.getTracestate());
-    if (stream.state.isApplying(Rule.SOURCE_EVENTS)) {
-      recorded.setSourceEventId(ids.getSourceEventId());
-    }
-    return commit.hasProcessorVersion()
-        ? recorded.setProcessorVersion(commit.getProcessorVersion())
-        : recorded;
   }
 
   private static CommandResult rejectAsInvalid(String message) {

@@ -1,6 +1,10 @@
-package dev.surety.core.processor;
+package dev.surety.core.checkpoint;
 
-import dev.surety.core.replay.UnnamedFailures;
+import dev.surety.core.processor.Failures;
+import dev.surety.core.processor.RegistrationBounds;
+import dev.surety.core.processor.StateRebuilds;
+import dev.surety.core.processor.TrimmedHistory;
+import dev.surety.core.replay.command.UnnamedFailures;
 import dev.surety.core.state.CommandResult;
 import dev.surety.core.state.RolloutCounters;
 import dev.surety.core.state.StreamWriter;

@@ -22,7 +22,7 @@ import java.util.List;
  * The doubt that a restore or a forced recovery adds, as pure functions. The provider's retention
  * is measured from the earliest time at which a forgotten attempt can have been made.
  */
-public final class ForgottenAttempts {
+public final class RestoreAttempts {
   /** How far the clocks of the forgotten history may have been ahead of those of the recovery. */
   private static final long MAX_CLOCK_ERROR_MS = 600_000;
 
@@ -31,7 +31,7 @@ public final class ForgottenAttempts {
 
   private static final long LOOKUP_WATCH_MS = 30_000;
 
-  private ForgottenAttempts() {}
+  private RestoreAttempts() {}
 
   /** Whether a history that ended before {@code recoveredAtMs} can have reached {@code timeMs}. */
   public static boolean mayHaveReached(long timeMs, long recoveredAtMs) {

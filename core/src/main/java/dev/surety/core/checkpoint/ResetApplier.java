@@ -1,7 +1,9 @@
-package dev.surety.core.processor;
+package dev.surety.core.checkpoint;
 
+import dev.surety.core.processor.StateRebuilds;
+import dev.surety.core.processor.TrimmedHistory;
 import dev.surety.core.replay.StateWriters;
-import dev.surety.core.rerun.SupersedeKeyScan;
+import dev.surety.core.state.CheckpointPhases;
 import dev.surety.core.state.CommandResult;
 import dev.surety.core.state.PartitionState;
 import dev.surety.core.state.SpilledValues;
@@ -46,7 +48,7 @@ public final class ResetApplier {
           .clearRebuildAtVersion()
           .clearRebuildAtBuildNumber()
           .setKeyScanEndOffset(
-              SupersedeKeyScan.isActive(checkpoint) ? checkpoint.getPendingEnd() : 0)
+              CheckpointPhases.isScanningKeys(checkpoint) ? checkpoint.getPendingEnd() : 0)
           .clearInlineState()
           .clearSpilledEntryCount()
           .clearStateBytes()
@@ -54,7 +56,7 @@ public final class ResetApplier {
           .setStartOffset(startOffset)
           .setCursor(startOffset)
           .setStateVersion(stream.state.getProcessor(processorId).getStateVersion())
-          .setRebuildUntilOffset(SupersedeKeyScan.getProcessedEndOffset(checkpoint));
+          .setRebuildUntilOffset(CheckpointPhases.getProcessedEndOffset(checkpoint));
     }
     Supplier<List<StateEntry>> removedEntries =
         () -> listRemovedEntries(stream, checkpoint, command);

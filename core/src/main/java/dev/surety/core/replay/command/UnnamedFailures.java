@@ -1,4 +1,4 @@
-package dev.surety.core.replay;
+package dev.surety.core.replay.command;
 
 import dev.surety.core.processor.RegistrationBounds;
 import dev.surety.core.rerun.RerunApplier;

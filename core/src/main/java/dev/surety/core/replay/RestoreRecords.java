@@ -1,30 +1,29 @@
 package dev.surety.core.replay;
 
 import dev.surety.core.effect.EffectRules;
-import dev.surety.core.obligation.ObligationWriter;
-import dev.surety.core.obligation.OutcomeResolutions;
+import dev.surety.core.effect.EvidenceRules.Transition;
 import dev.surety.core.state.StreamWriter;
 import dev.surety.protocol.Cause;
 import dev.surety.protocol.EmitOrigin;
 import dev.surety.protocol.ForgottenTime;
-import dev.surety.protocol.ObligationRecorded;
 import dev.surety.protocol.OpenObligation;
 import dev.surety.protocol.Outcome;
 import dev.surety.protocol.OutcomeKind;
 import dev.surety.protocol.Rule;
 import dev.surety.protocol.StreamRecord;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Passes the doubt of a recovery on through the records of an obligation, which a forgotten history
  * may have written earlier, to the work that processors derive from them.
  */
-public final class ForgottenRecords {
+public final class RestoreRecords {
   /**
    * Beyond it, a processor that answers each failure with an obligation waits for doubt_timeout.
    */
   private static final int MAX_SETTLED_AMBIGUITY_DEPTH = 16;
 
-  private ForgottenRecords() {}
+  private RestoreRecords() {}
 
   /** Starts the record of an obligation that {@code source} causes. */
   public static StreamRecord.Builder createRecordedRecord(
@@ -33,7 +32,7 @@ public final class ForgottenRecords {
     return mayBeRepeated(stream, source)
         ? record.setForgottenTime(
             source.getForgottenTime().toBuilder()
-                .setEarliestMs(ForgottenAttempts.getEarliestTimeMs(source)))
+                .setEarliestMs(RestoreAttempts.getEarliestTimeMs(source)))
         : record;
   }
 
@@ -58,100 +57,40 @@ public final class ForgottenRecords {
     }
     ForgottenTime.Builder time = boundOutcome(recorded, obligation, outcome);
     if (outcome.getCause() == Cause.CAUSE_OUTCOME_UNKNOWN
-        && ForgottenAttempts.hasOpenAttempt(obligation)) {
+        && RestoreAttempts.hasOpenAttempt(obligation)) {
       // The forgotten history probably had another outcome, under the same event id.
       time.setAmbiguityDepth(time.getAmbiguityDepth() + 1);
     }
     // No reply shows which outcome was forgotten: even an effect can have ended as outcome_unknown.
     time.setMayShareKey(true);
     time.setSettledRecoveryCount(stream.state.getConfiguration().getRecoveryCount());
-    return ForgottenAttempts.mayHaveReached(
+    return RestoreAttempts.mayHaveReached(
             time.getEarliestMs(), stream.state.getHeader().getRecoveredAtMs())
         ? stream.createRecord(recorded.getRecoveryCount()).setForgottenTime(time)
         : stream.createRecord();
   }
 
   /**
-   * Returns the source of the resubmitted copy of {@code original}. A forgotten history may have
-   * resubmitted it too, under the same key, so the copy is in doubt.
+   * No reply proves anything about an obligation with an ambiguous key, so none is requested.
+   * Returns null unless the obligation at {@code offset} has such a key.
    */
-  public static StreamRecord selectCopySource(StreamWriter stream, StreamRecord original) {
-    if (requiresWithheldCopy(stream, original)) {
-      return markAmbiguous(original);
-    }
-    return OutcomeResolutions.isUnknownAfterRestore(stream, original.getObligationRecorded())
-        ? stream.createRecord().build()
-        : original;
-  }
-
-  /** Once such a doubt has ended as outcome_unknown, the operator's decision gets an unused key. */
-  public static String selectCopyKeyScope(StreamWriter stream, StreamRecord original) {
-    return !requiresWithheldCopy(stream, original)
-            && OutcomeResolutions.isUnknownAfterRestore(stream, original.getObligationRecorded())
-        ? "\0" + stream.state.getConfiguration().getRecoveryCount()
-        : "";
-  }
-
-  /**
-   * Whether a forgotten rerun or resubmit may have done the work of the settled {@code original}
-   * under another key, and no withheld obligation has reported that since the last recovery.
-   */
-  private static boolean requiresWithheldCopy(StreamWriter stream, StreamRecord original) {
-    if (!mayBeRepeated(stream, original)) {
-      return false;
-    }
-    ObligationRecorded recorded = original.getObligationRecorded();
-    if (OutcomeResolutions.isUnknownAfterRestore(stream, recorded)) {
-      StreamRecord settled = stream.state.log.getRecord(stream.keys, recorded.getSettledOffset());
-      // The doubt follows a recovery after the original, also if its outcome stores no count.
-      int settledRecoveryCount =
-          Math.max(
-              original.getRecoveryCount() + 1,
-              Math.max(
-                  settled.getRecoveryCount(),
-                  settled.getForgottenTime().getSettledRecoveryCount()));
-      if (RestoredDoubts.mayRepeatWork(stream.state, settledRecoveryCount)) {
-        return true; // The key of a forgotten copy has an earlier recovery count.
-      }
-      if (original.getForgottenTime().getAmbiguityDepth() > 0) {
-        return false;
-      }
-    }
-    // A denial covers only the original's key.
-    return OutcomeResolutions.hasDenial(stream, recorded);
-  }
-
-  /** Returns {@code original} as a source whose obligations are withheld. */
-  private static StreamRecord markAmbiguous(StreamRecord original) {
-    return original.toBuilder()
-        .setForgottenTime(
-            original.getForgottenTime().toBuilder()
-                .setEarliestMs(ForgottenAttempts.getEarliestTimeMs(original))
-                .setAmbiguityDepth(1))
-        .build();
-  }
-
-  /** No reply proves anything about an obligation with an ambiguous key, so none is requested. */
-  public static void withholdIfAmbiguous(StreamWriter stream, long offset, StreamRecord source) {
+  public static @Nullable Transition decideWithholding(
+      StreamWriter stream, long offset, StreamRecord source) {
     int depth = source.getForgottenTime().getAmbiguityDepth();
     if (depth == 0 || !mayBeRepeated(stream, source)) {
-      return;
+      return null;
     }
     OpenObligation obligation =
         stream.state.getOpenObligation(stream.keys, offset).toBuilder()
             .setKeyWindowClosed(true)
             .build();
     if (depth > MAX_SETTLED_AMBIGUITY_DEPTH) {
-      ObligationWriter.updateObligation(stream, offset, obligation);
-      return;
+      return new Transition(obligation, null);
     }
     String message =
         "A restore may have forgotten the same request under another key, or another request under this key";
-    ObligationWriter.settleObligation(
-        stream,
-        offset,
-        obligation,
-        EffectRules.createFailure(Cause.CAUSE_OUTCOME_UNKNOWN, message));
+    return new Transition(
+        obligation, EffectRules.createFailure(Cause.CAUSE_OUTCOME_UNKNOWN, message));
   }
 
   /** Until its absence is proved, an effect under a shared key can be that of another request. */
@@ -165,7 +104,7 @@ public final class ForgottenRecords {
         : outcome;
   }
 
-  static boolean mayBeRepeated(StreamWriter stream, StreamRecord record) {
+  public static boolean mayBeRepeated(StreamWriter stream, StreamRecord record) {
     return stream.state.isApplying(Rule.RECOVERY_BOUNDS)
         && RestoredDoubts.mayRepeatWork(stream.state, record.getRecoveryCount());
   }
@@ -181,7 +120,7 @@ public final class ForgottenRecords {
           Math.max(Math.min(recorded.getTimeMs(), obligation.getRecordedAtMs()), notBeforeMs));
     }
     return recorded.hasForgottenTime() && notBeforeMs > recorded.getTimeMs()
-        ? ForgottenAttempts.boundTimer(recorded, notBeforeMs - recorded.getTimeMs()).toBuilder()
+        ? RestoreAttempts.boundTimer(recorded, notBeforeMs - recorded.getTimeMs()).toBuilder()
         : time.setEarliestMs(obligation.getSourceTimeMs());
   }
 }

@@ -12,11 +12,11 @@ import dev.surety.protocol.StreamRecord;
  * Tells whether a forgotten history may have run a record with another version of its processor. A
  * key depends on the index of its output, which versions can assign differently.
  */
-public final class ForgottenVersions {
+public final class RestoreVersions {
   private static final RecoveredVersion FIRST_VERSION =
       RecoveredVersion.newBuilder().setVersion(1).build();
 
-  private ForgottenVersions() {}
+  private RestoreVersions() {}
 
   /** {@code header} is that from before the recovery. */
   public static RecoveredProcessors recordRecovery(PartitionHeader header) {

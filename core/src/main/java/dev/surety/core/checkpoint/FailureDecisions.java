@@ -1,5 +1,8 @@
-package dev.surety.core.processor;
+package dev.surety.core.checkpoint;
 
+import dev.surety.core.processor.Failures;
+import dev.surety.core.processor.StateRebuilds;
+import dev.surety.core.processor.TrimmedHistory;
 import dev.surety.core.record.WireNames;
 import dev.surety.core.rerun.RerunApplier;
 import dev.surety.core.state.PartitionState;

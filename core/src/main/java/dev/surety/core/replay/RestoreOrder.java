@@ -26,17 +26,17 @@ import java.util.List;
  * the record that causes an output, so a processor that waits for two such records may have had
  * another key for the same work. Whatever is too much to read counts as ambiguous.
  */
-public final class ForgottenOrder {
+public final class RestoreOrder {
   private static final int MAX_ENTRY_COUNT = 16;
 
   private final StreamWriter stream;
   private final PartitionState state;
-  private final ForgottenLineage lineage;
+  private final RestoreLineage lineage;
 
-  private ForgottenOrder(StreamWriter stream) {
+  private RestoreOrder(StreamWriter stream) {
     this.stream = stream;
     state = stream.state;
-    lineage = new ForgottenLineage(stream);
+    lineage = new RestoreLineage(stream);
   }
 
   /**
@@ -45,19 +45,19 @@ public final class ForgottenOrder {
   public static StreamRecord readSource(StreamWriter stream, Commit commit, EventOutput output) {
     long offset = output.getSourceOffset();
     StreamRecord source = stream.state.log.getRecord(stream.keys, offset);
-    if (!ForgottenRecords.mayBeRepeated(stream, source)
+    if (!RestoreRecords.mayBeRepeated(stream, source)
         || source.getForgottenTime().getAmbiguityDepth() > 0) {
       return source;
     }
     boolean hasRace =
-        ForgottenLineage.isUnordered(source)
-            && new ForgottenOrder(stream).hasRace(commit, offset, source);
+        RestoreLineage.isUnordered(source)
+            && new RestoreOrder(stream).hasRace(commit, offset, source);
     boolean isAmbiguous =
         (hasRace && dependsOnOrder(source, output))
             || mayHaveBeenReplaced(source)
-            || ForgottenVersions.mayDiffer(stream.state, commit, source);
+            || RestoreVersions.mayDiffer(stream.state, commit, source);
     // An event that the restore has lost can have preceded the source, and changed that state.
-    boolean mayReadLostState = ForgottenLineage.isUnordered(source) && !output.getIgnoresState();
+    boolean mayReadLostState = RestoreLineage.isUnordered(source) && !output.getIgnoresState();
     if (!hasRace && !isAmbiguous && !mayReadLostState) {
       return source;
     }
@@ -65,7 +65,7 @@ public final class ForgottenOrder {
     return source.toBuilder()
         .setForgottenTime(
             time.toBuilder()
-                .setEarliestMs(ForgottenAttempts.getEarliestTimeMs(source))
+                .setEarliestMs(RestoreAttempts.getEarliestTimeMs(source))
                 .setFollowsRace(time.getFollowsRace() || hasRace || isAmbiguous)
                 .setMayShareKey(time.getMayShareKey() || mayReadLostState)
                 .setAmbiguityDepth(isAmbiguous ? 1 : 0))
@@ -103,7 +103,7 @@ public final class ForgottenOrder {
     for (ProcessorDefinition other : state.getConfiguration().getProcessorsList()) {
       String id = other.getId();
       boolean isOrdered =
-          id.equals(processor.getId()) || id.equals(ForgottenLineage.getWriterId(source));
+          id.equals(processor.getId()) || id.equals(RestoreLineage.getWriterId(source));
       if (hasForgottenTimer(id, source) || (!isOrdered && hasForgottenBacklog(id, offset))) {
         return true;
       }
@@ -139,7 +139,7 @@ public final class ForgottenOrder {
         || timers.stream()
             .map(entry -> entry.value())
             .filter(timer -> RestoredDoubts.mayRepeatWork(state, timer.getRecoveryCount()))
-            .filter(timer -> timer.hasForgottenTime() || !ForgottenLineage.isStoredTimer(source))
+            .filter(timer -> timer.hasForgottenTime() || !RestoreLineage.isStoredTimer(source))
             .map(
                 timer ->
                     timer.hasForgottenTime()
@@ -147,7 +147,7 @@ public final class ForgottenOrder {
                         : timer.getDueAtMs())
             .anyMatch(
                 timeMs ->
-                    ForgottenAttempts.mayHaveReached(timeMs, state.getHeader().getRecoveredAtMs()));
+                    RestoreAttempts.mayHaveReached(timeMs, state.getHeader().getRecoveredAtMs()));
   }
 
   /** What precedes an ancestor that the processor has run was checked at that ancestor. */
@@ -168,7 +168,7 @@ public final class ForgottenOrder {
           return true;
         }
       } else if (other < offset
-          && !ForgottenLineage.isUnordered(record)
+          && !RestoreLineage.isUnordered(record)
           && record.getTimeMs() < state.getHeader().getRecoveredAtMs()) {
         return false; // Every backup has this record, and so the order of all before it.
       }
@@ -178,7 +178,7 @@ public final class ForgottenOrder {
               ? EventFilter.matches(processor, record)
               : isReceivedByAnyProcessor(record);
       if (competes
-          && ForgottenLineage.isUnordered(record)
+          && RestoreLineage.isUnordered(record)
           && !lineage.hasFixedOrder(Math.min(other, offset), Math.max(other, offset))) {
         return true;
       }
