@@ -26,9 +26,7 @@ class PackageCycleTest {
               "core.replay",
               "core.rerun",
               "core.state",
-              "core.stream"),
-          Set.of("harness.check", "harness.load"),
-          Set.of("harness.provider", "harness.vendor"));
+              "core.stream"));
 
   @Test
   void formsNoNewCycle() {

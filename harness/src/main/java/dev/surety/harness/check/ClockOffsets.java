@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.surety.harness.cluster.ClusterClient;
-import dev.surety.harness.load.LoadEvent;
 import dev.surety.harness.provider.WallClock;
 import dev.surety.protocol.StreamHash;
 import java.time.Duration;
@@ -19,6 +18,7 @@ public final class ClockOffsets {
   private static final long MAX_TOLERATED_LAG_MS = 500;
 
   private static final int SAMPLE_COUNT = 5;
+  private static final String PROBE_JSON = "{\"id\":\"%s\",\"type\":\"clock.probed\",\"data\":{}}";
 
   private ClockOffsets() {}
 
@@ -39,10 +39,10 @@ public final class ClockOffsets {
   /** A leader dates an event before it acknowledges it, so each sample is an upper bound. */
   private static long measureLagMs(ClusterClient client, String stream) {
     String path = ClusterClient.getStreamPath(stream) + "/events";
-    var event = new LoadEvent(stream, "clock.probed", "{}");
+
     long lagMs = MAX_TOLERATED_LAG_MS;
     for (int sample = 0; sample < SAMPLE_COUNT; sample++) {
-      byte[] body = event.formatJson(UUID.randomUUID().toString()).getBytes(UTF_8);
+      byte[] body = PROBE_JSON.formatted(UUID.randomUUID()).getBytes(UTF_8);
       long offset = client.sendJson("POST", path, body).at("/offsets/0").asLong();
       long acknowledgedMs = Math.ceilDiv(WallClock.getEpochMicros(), 1000);
       JsonNode page = client.getJson(path + "?from=" + offset + "&limit=1");

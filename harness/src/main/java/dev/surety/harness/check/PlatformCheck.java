@@ -5,7 +5,6 @@ import dev.surety.harness.check.Violation.Kind;
 import dev.surety.harness.cluster.ClusterClient;
 import dev.surety.harness.cluster.ClusterException;
 import dev.surety.harness.cluster.Waits;
-import dev.surety.harness.load.PlatformWorkload;
 import dev.surety.harness.provider.MockProviders;
 import java.io.IOException;
 import java.time.Duration;
@@ -15,6 +14,9 @@ import java.util.function.Function;
 
 /** Feeds a {@link PlatformLedger} with the clients' events and the providers' log. */
 public final class PlatformCheck {
+  /** Marks the name of a stream as one of the platform example. */
+  public static final String STREAM_INFIX = "-platform/";
+
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
   private static final Set<String> DERIVED_TYPES =
       Set.of(
@@ -37,9 +39,13 @@ public final class PlatformCheck {
     this.mocks = mocks;
   }
 
+  static boolean isPlatformStream(String stream) {
+    return stream.contains(STREAM_INFIX);
+  }
+
   /** Returns whether the example has caused this event, so that no client has sent it. */
   static boolean isDerivedEvent(String stream, JsonNode event) {
-    return PlatformWorkload.isPlatformStream(stream)
+    return isPlatformStream(stream)
         && event.path("source").asText().startsWith("surety")
         && DERIVED_TYPES.contains(event.path("type").asText());
   }
@@ -52,7 +58,7 @@ public final class PlatformCheck {
     Set<String> streams = new TreeSet<>();
     sendLog.forEach(
         event -> {
-          if (PlatformWorkload.isPlatformStream(event.stream())) {
+          if (isPlatformStream(event.stream())) {
             streams.add(event.stream());
           }
         });

@@ -5,7 +5,6 @@ import dev.surety.harness.check.CheckOptions.OffsetRange;
 import dev.surety.harness.check.Violation.Kind;
 import dev.surety.harness.cluster.ClusterClient;
 import dev.surety.harness.cluster.Waits;
-import dev.surety.harness.load.PlatformWorkload;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -148,7 +147,7 @@ final class StreamCheck {
     obligation.inExpiryScope =
         context.options().expiryScope().contains(stream, obligation.provider, recordedAtMs);
     outcomes.addObligation(data.path("obligation_id").asText(), obligation);
-    if (PlatformWorkload.isPlatformStream(stream)) {
+    if (PlatformCheck.isPlatformStream(stream)) {
       return; // PlatformCheck verifies the payloads.
     }
     ProcessorCheck processor = processors.get(data.path("processor").asText());

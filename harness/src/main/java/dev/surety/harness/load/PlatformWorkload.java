@@ -4,13 +4,13 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.json.JsonWriteFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.surety.harness.check.PlatformCheck;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.random.RandomGenerator;
 
 /** Events for the platform example. Their text would break a request that did not encode it. */
 public final class PlatformWorkload implements Workload {
-  private static final String STREAM_INFIX = "-platform/";
   private static final int ORGANIZATION_COUNT = 20;
   private static final int PROJECT_COUNT = 200;
   private static final ObjectMapper JSON = new ObjectMapper();
@@ -29,11 +29,7 @@ public final class PlatformWorkload implements Workload {
 
   public PlatformWorkload(long seed, String streamPrefix) {
     this.seed = seed;
-    this.prefix = streamPrefix + STREAM_INFIX;
-  }
-
-  public static boolean isPlatformStream(String stream) {
-    return stream.contains(STREAM_INFIX);
+    this.prefix = streamPrefix + PlatformCheck.STREAM_INFIX;
   }
 
   /**

@@ -44,7 +44,7 @@ public final class PlatformMock implements ProviderMock {
     provider = new ContractMock(context, contract, this::formatReply);
   }
 
-  static List<ProviderMock> createAll(MockContext.Factory contexts) {
+  public static List<ProviderMock> createAll(MockContext.Factory contexts) {
     return List.of(
         new PlatformMock(
             contexts,

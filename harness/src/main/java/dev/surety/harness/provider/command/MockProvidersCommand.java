@@ -1,5 +1,11 @@
-package dev.surety.harness.provider;
+package dev.surety.harness.provider.command;
 
+import dev.surety.harness.provider.MockContext;
+import dev.surety.harness.provider.MockProviderServer;
+import dev.surety.harness.provider.PlatformMock;
+import dev.surety.harness.provider.ProviderMock;
+import dev.surety.harness.provider.RestMocks;
+import dev.surety.harness.provider.StandardMocks;
 import dev.surety.harness.vendor.VendorMocks;
 import java.io.IOException;
 import java.nio.file.Files;
