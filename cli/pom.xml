@@ -23,12 +23,16 @@
       <artifactId>surety-client</artifactId>
     </dependency>
     <dependency>
+      <!-- Not in the manifest: the launcher adds it for commands other than node and worker. -->
       <groupId>dev.surety</groupId>
       <artifactId>surety-harness</artifactId>
+      <scope>provided</scope>
     </dependency>
     <dependency>
+      <!-- Not in the manifest: the launcher adds it for commands other than node and worker. -->
       <groupId>dev.surety</groupId>
       <artifactId>surety-testkit</artifactId>
+      <scope>provided</scope>
     </dependency>
     <dependency>
       <groupId>info.picocli</groupId>

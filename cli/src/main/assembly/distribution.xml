@@ -44,6 +44,16 @@
       <outputFileNameMapping>${artifact.artifactId}${dashClassifier?}.jar</outputFileNameMapping>
     </dependencySet>
     <dependencySet>
+      <outputDirectory>lib</outputDirectory>
+      <outputFileNameMapping>${artifact.artifactId}.jar</outputFileNameMapping>
+      <scope>provided</scope>
+      <useProjectArtifact>false</useProjectArtifact>
+      <includes>
+        <include>dev.surety:surety-harness</include>
+        <include>dev.surety:surety-testkit</include>
+      </includes>
+    </dependencySet>
+    <dependencySet>
       <outputDirectory>examples</outputDirectory>
       <outputFileNameMapping>${artifact.artifactId}.jar</outputFileNameMapping>
       <scope>provided</scope>

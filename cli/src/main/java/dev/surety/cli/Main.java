@@ -20,7 +20,7 @@ import dev.surety.harness.bench.BenchCommand;
 import dev.surety.harness.chaos.ChaosCommand;
 import dev.surety.harness.conformance.WorkerConformanceCommand;
 import dev.surety.harness.demo.DemoCommand;
-import dev.surety.harness.provider.MockProvidersCommand;
+import dev.surety.harness.provider.command.MockProvidersCommand;
 import dev.surety.node.server.NodeCommand;
 import java.util.Locale;
 import java.util.Map;
@@ -66,15 +66,16 @@ public final class Main {
     commands.put("archive", ArchiveCommand::new);
     commands.put("recovery", RecoveryCommand::new);
     commands.put("cluster", ClusterCommand::new);
-    commands.put("demo", DemoCommand::new);
-    commands.put("bench", BenchCommand::new);
     commands.put("tokens", TokensCommand::new);
     commands.put("certificates", CertificatesCommand::new);
     commands.put("node", NodeCommand::new);
-    commands.put("mock-providers", MockProvidersCommand::new);
-    commands.put("chaos", ChaosCommand::new);
-    commands.put("worker-conformance", WorkerConformanceCommand::new);
-    commands.put("test-kit", TestKitCommand::new);
+    // A constructor reference would load its class here, which a node's class path lacks.
+    commands.put("demo", () -> new DemoCommand());
+    commands.put("bench", () -> new BenchCommand());
+    commands.put("mock-providers", () -> new MockProvidersCommand());
+    commands.put("chaos", () -> new ChaosCommand());
+    commands.put("worker-conformance", () -> new WorkerConformanceCommand());
+    commands.put("test-kit", () -> new TestKitCommand());
     return commands;
   }
 
