@@ -17,29 +17,18 @@ import org.junit.jupiter.api.Test;
 class PackageCycleTest {
   private static final String ROOT = "dev.surety.";
 
-  /** The packages that still depend on each other. Remove names from this list, and add none. */
-  private static final List<Set<String>> KNOWN_CYCLES =
-      List.of(
-          Set.of(
-              "core.obligation",
-              "core.processor",
-              "core.replay",
-              "core.rerun",
-              "core.state",
-              "core.stream"));
-
   @Test
-  void formsNoNewCycle() {
+  void formsNoCycle() {
     Map<String, Set<String>> dependencies = readDependencies();
     Set<Set<String>> cycles = new HashSet<>();
     for (String name : dependencies.keySet()) {
       Set<String> cycle = findReachable(dependencies, name);
       cycle.removeIf(other -> !findReachable(dependencies, other).contains(name));
-      if (cycle.size() > 1 && KNOWN_CYCLES.stream().noneMatch(known -> known.containsAll(cycle))) {
+      if (cycle.size() > 1) {
         cycles.add(cycle);
       }
     }
-    assertThat(cycles).as("new package cycles").isEmpty();
+    assertThat(cycles).as("package cycles").isEmpty();
     assertThat(dependencies).containsKeys("core.state", "node.server", "worker", "sdk");
   }
 
