@@ -5,6 +5,7 @@ import static dev.surety.connectors.GatewayFixture.getKindName;
 import static dev.surety.protocol.CallKind.CALL_KIND_LOOKUP;
 import static dev.surety.protocol.CallKind.CALL_KIND_SEND;
 import static dev.surety.protocol.RefusalScope.REFUSAL_SCOPE_CALL;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.standardwebhooks.Webhook;
@@ -14,6 +15,7 @@ import dev.surety.protocol.Evidence;
 import dev.surety.sdk.connector.Call;
 import dev.surety.sdk.connector.Contract;
 import java.io.IOException;
+import java.net.URLDecoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -115,11 +117,13 @@ class VendorOperationsTest {
         "reply",
         "{'text':'a','thread_ts':'1.000100','blocks':[{'type':'section','fields':"
             + "[{'type':'mrkdwn','text':'*<!here>* @here','verbatim':false}]},"
-            + "{'type':'markdown','text':'<@U1>'}]}");
+            + "{'type':'markdown','text':'<@U1> [a](https://h/?b=1&c=2)'}]}");
     Evidence evidence =
         runCall(CALL_KIND_SEND, 200, "{'ok':true,'ts':'2.0','message':{'thread_ts':'1.000100'}}");
     assertThat(fixture.getLastRequest().body())
-        .contains(quote("'text':'*&lt;!here&gt;* @here','verbatim':true"), "&lt;@U1&gt;")
+        .contains(
+            quote("'text':'*&lt;!here&gt;* @here','verbatim':true"),
+            "&lt;@U1&gt; [a](https://h/?b=1&c=2)")
         .contains(quote("'thread_ts':'1.000100'"));
     assertThat(evidence.getResultJson().toStringUtf8())
         .isEqualTo(quote("{'ts':'2.0','channel':'C0001','thread_ts':'1.000100'}"));
@@ -134,10 +138,14 @@ class VendorOperationsTest {
         "{'text':'a','thread_ts':'1.000100'}",
         "messages_never_deleted: " + neverDeleted);
     String page = "{'ok':true,'messages':[],'response_metadata':{'next_cursor':'%s'}}";
+    runCall(CALL_KIND_LOOKUP, 200, page.formatted("skipped"));
     runCall(CALL_KIND_LOOKUP, 200, page.formatted("a:b"));
+    assertThat(fixture.getLastRequest().line()).doesNotContain("cursor=");
+    String oldest = getQueryParameter("oldest");
+    assertPrecedesSend(Instant.ofEpochSecond(Long.parseLong(oldest)));
     runCall(CALL_KIND_LOOKUP, 200, page.formatted(""));
     assertThat(fixture.getLastRequest().line())
-        .contains("/conversations.replies?", "ts=1.000100", "cursor=a%3Ab");
+        .contains("/conversations.replies?", "ts=1.000100", "oldest=" + oldest, "cursor=a%3Ab");
     assertThat(getKindName(runCall(CALL_KIND_LOOKUP, 200, page.formatted("")))).isEqualTo(kind);
     assertThat(fixture.getLastRequest().line()).contains("/conversations.history?");
   }
@@ -156,6 +164,54 @@ class VendorOperationsTest {
     assertThat(fixture.getLastRequest().line()).contains("/repos/balsa/app/issues/7/comments");
     assertThat(fixture.getLastRequest().body())
         .contains(KEY + " -->\\n\\nLog:\\n\\n````\\n```\\n@all\\n````\"");
+  }
+
+  @Test
+  void skipsToTheCommentsSinceTheSendAndReadsAllOfThem() throws IOException {
+    configure("github", "comment", "{'number':7,'body':'a'}");
+    String link = "Link: <next>; rel=\"next\"";
+    runCall(CALL_KIND_LOOKUP, 200, "[]", link);
+    runCall(CALL_KIND_LOOKUP, 200, "[]", link);
+    assertThat(getQueryParameter("page")).isEqualTo("1");
+    String since = getQueryParameter("since");
+    assertPrecedesSend(Instant.parse(since));
+    Evidence evidence =
+        runCall(CALL_KIND_LOOKUP, 200, "[{'id':1,'body':'<!-- surety-key: $KEY -->'}]");
+    assertThat(getQueryParameter("page")).isEqualTo("2");
+    assertThat(getQueryParameter("since")).isEqualTo(since);
+    assertThat(getKindName(evidence)).isEqualTo("APPLIED");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          'reviewers':['ADA'] | 201 | [{'login':'ada'}] | [] | APPLIED
+          'reviewers':['ada'] | 201 | [] | [] | PENDING
+          'reviewers':['ada'] | 200 | [] | [] | PENDING
+          'reviewers':['ada','typo'] | 201 | [{'login':'ada'}] | [] | PENDING
+          'reviewers':['lint[bot]'] | 201 | [] | [] | APPLIED
+          'team_reviewers':['core'] | 201 | [] | [{'slug':'core'}] | APPLIED
+          'team_reviewers':['core'] | 201 | [{'login':'member'}] | [] | APPLIED
+          'reviewers':['ada'],'team_reviewers':['core'] | 201 | [{'login':'ada'}] | [] | PENDING
+          """)
+  void fulfilsNoReviewRequestWhoseNameGitHubIgnored(
+      String names, int status, String users, String teams, String kind) throws IOException {
+    configure("github", "request_reviewers", "{'number':7," + names + '}');
+    String body = "{'number':7,'requested_reviewers':%s,'requested_teams':%s}";
+    Evidence evidence = runCall(CALL_KIND_SEND, status, body.formatted(users, teams));
+    assertThat(getKindName(evidence)).isEqualTo(kind);
+  }
+
+  @Test
+  void namesTheReviewerThatGitHubIgnored() throws IOException {
+    configure("github", "request_reviewers", "{'number':7,'reviewers':['ada','typo']}");
+    fixture.handle = runCall(CALL_KIND_SEND, 201, "{'number':7}").getHandle();
+    Evidence evidence = runCall(CALL_KIND_LOOKUP, 200, "{'users':[{'login':'ada'}],'teams':[]}");
+    assertThat(getKindName(evidence)).isEqualTo("UNTRACEABLE");
+    assertThat(evidence.getMessage()).contains("[typo]");
   }
 
   @Test
@@ -285,6 +341,18 @@ class VendorOperationsTest {
     Evidence evidence = fixture.runCall(kind, status, quote(body), headerLines);
     fixture.pageCursor = getKindName(evidence).equals("MORE_PAGES") ? evidence.getHandle() : "";
     return evidence;
+  }
+
+  private String getQueryParameter(String name) {
+    String value =
+        fixture.getLastRequest().line().replaceFirst(".*[?&]" + name + "=([^& ]*).*", "$1");
+    return URLDecoder.decode(value, UTF_8);
+  }
+
+  /** The fixture's send is not timed, so its range starts at max_clock_skew before the record. */
+  private static void assertPrecedesSend(Instant start) {
+    Instant expected = Instant.now().minus(Duration.ofHours(1));
+    assertThat(start).isBetween(expected.minus(Duration.ofMinutes(10)), expected);
   }
 
   private void configure(String connector, String operation, String payload, String... settings)
