@@ -53,6 +53,17 @@ async def test_an_import_keeps_a_timer_that_is_not_due():
         assert await kit.get_timers("stream") == [Timer("reminder", START_TIME + timedelta(milliseconds=1), None)]
 
 
+async def test_a_listed_timer_keeps_its_microseconds():
+    due_at = START_TIME + timedelta(microseconds=1500)
+
+    async def remind(event, context):
+        context.set_timer("reminder", due_at)
+
+    async with ProcessorTestKit([create_processor(remind)], start_time=START_TIME) as kit:
+        await kit.append("stream", "created")
+        assert await kit.get_timers("stream") == [Timer("reminder", due_at, None)]
+
+
 async def raise_cancellation(context):
     raise asyncio.CancelledError
 

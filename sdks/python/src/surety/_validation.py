@@ -49,5 +49,6 @@ def convert_time(time: datetime, name: str) -> tuple[int, int]:
     return -negated_ms, rounding.microseconds * 1000
 
 
-def create_time(epoch_ms: int) -> datetime:
-    return _EPOCH + epoch_ms * _MILLISECOND
+def create_time(epoch_ms: int, rounding_ns: int = 0) -> datetime:
+    """Reverses `convert_time`."""
+    return _EPOCH + timedelta(milliseconds=epoch_ms, microseconds=-rounding_ns // 1000)

@@ -146,7 +146,14 @@ class ProcessorTestKit:
     async def get_timers(self, stream: str) -> list[Timer]:
         """Returns the pending timers, in the order of their due times."""
         timers = await self._send_request("get_timers", stream=stream)
-        return [Timer(it["name"], create_time(it["due_at_ms"]), parse_json(it["data_json"] or "null")) for it in timers]
+        return [
+            Timer(
+                it["name"],
+                create_time(it["due_at_ms"], it["due_at_rounding_ns"]),
+                parse_json(it["data_json"] or "null"),
+            )
+            for it in timers
+        ]
 
     async def get_findings(self, stream: str) -> list[Finding]:
         return [finding for event in await self.get_events(stream) if (finding := event.finding)]

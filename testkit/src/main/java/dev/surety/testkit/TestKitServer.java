@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.protobuf.MessageLite;
 import dev.surety.protocol.Delivery;
 import dev.surety.protocol.DeliveryResult;
+import dev.surety.protocol.RoundedTime;
 import dev.surety.protocol.StateEntry;
 import dev.surety.protocol.WorkerHello;
 import dev.surety.sdk.Json;
@@ -236,9 +237,11 @@ public final class TestKitServer {
   }
 
   private static Map<String, Object> formatTimer(Timer timer) {
+    RoundedTime dueAt = RoundedTime.roundUp(timer.dueAt());
     return Map.of(
         "name", timer.name(),
-        "due_at_ms", timer.dueAt().toEpochMilli(),
+        "due_at_ms", dueAt.timeMs(),
+        "due_at_rounding_ns", dueAt.roundingNs(),
         "data_json", formatJson(timer.data()));
   }
 
