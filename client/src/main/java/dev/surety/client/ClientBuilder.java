@@ -92,7 +92,12 @@ public final class ClientBuilder {
     return this;
   }
 
-  /** Limits how long one attempt on one node waits for the next byte. Default 10 s. */
+  /**
+   * Limits how long one attempt on one node waits for the next byte. Default 10 s.
+   *
+   * <p>Four fifths of it limit a connection and its TLS handshake. It doubles with each timeout of
+   * a body over 64 KiB, and is extended while large uploads share the link.
+   */
   public ClientBuilder requestTimeout(Duration timeout) {
     requestTimeout = timeout;
     return this;
@@ -113,7 +118,12 @@ public final class ClientBuilder {
     return this;
   }
 
-  /** Turn this off behind a proxy or a tunnel, where the nodes' own URLs are not reachable. */
+  /**
+   * Turn this off behind a proxy or a tunnel, where the nodes' own URLs are not reachable.
+   *
+   * <p>Give the client several URLs then. With one, it leaves a silent node only after the request
+   * timeout, or after 15 s for a tail.
+   */
   public ClientBuilder discoverLeaders(boolean enabled) {
     discoverLeaders = enabled;
     return this;

@@ -7,6 +7,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * An event to append. Immutable. Its id makes a repeat harmless, so derive it from what happened
  * (an invoice number, say) instead of generating one for each call.
+ *
+ * <p>So that a repeat has the same content, {@link #of} sorts each {@code HashSet} and {@code
+ * Set.of}. It cannot sort a set that has a type id, whose elements reach a
+ * {@code @JsonIdentityInfo}, or whose data cannot be written twice. Use a list there.
  */
 public final class NewEvent {
   private final byte[] json;

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Appends to one stream are stored in the order of the calls. Concurrent appends share requests,
  * also across streams, and an event that is refused fails only its own call.
+ *
+ * <p>At most 256 requests are in flight, apart from tails and hedges. An operator's decision whose
+ * result is unknown is not repeated.
  */
 public final class SuretyClient implements AutoCloseable {
   /**

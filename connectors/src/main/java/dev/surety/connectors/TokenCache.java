@@ -26,6 +26,10 @@ import org.slf4j.LoggerFactory;
 /**
  * The tokens that a node has from resolvers, only in memory. An account has at most one request at
  * a time, for all event loops. Thread-safe.
+ *
+ * <p>The cache takes a 64th of the heap, at about 350 bytes plus twice the token's length for each
+ * account. A failed request is repeated after 0.25 to 10 s, and cached tokens stay in use
+ * meanwhile.
  */
 final class TokenCache {
   private static final Logger LOGGER = LoggerFactory.getLogger(TokenCache.class);

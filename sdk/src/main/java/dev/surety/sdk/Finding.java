@@ -6,6 +6,9 @@ import java.util.Optional;
  * What an operator or the provider established about an obligation after its outcome was recorded.
  * The recorded outcome does not change.
  *
+ * <p>A note that only confirms what was known is no finding. Neither is the denial of withheld work
+ * that an operator then resubmits: the processor gets only the copy's outcome.
+ *
  * @param outcome what happened to the effect. Never an {@link Outcome.Unknown}
  * @param isCorrection whether it contradicts an operator's earlier outcome or finding. Otherwise
  *     the outcome was unknown until now

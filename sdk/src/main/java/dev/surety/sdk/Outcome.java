@@ -35,7 +35,12 @@ public sealed interface Outcome {
       return result;
     }
 
-    /** Returns the short top-level fields of a result that could not be stored whole. */
+    /**
+     * Returns the short top-level fields of a result that could not be stored whole.
+     *
+     * <p>A whole result has up to 1 MiB and 256 levels, or 64 KiB if its reply was cut. The
+     * abridged one has scalar fields of up to 1,024 characters, until they fill 32 KiB.
+     */
     public Optional<JsonNode> abridgedResult() {
       return result instanceof POJONode node
               && node.getPojo() instanceof RuntimeEvents.AbridgedResult abridged

@@ -6,6 +6,9 @@ import java.time.Instant;
  * One processor's state in one stream, and its output for one event. All of it is committed
  * atomically with the cursor after {@link Processor#process} returns, or none of it is. A context
  * is valid only during that call and is not thread-safe.
+ *
+ * <p>The runtime counts milliseconds. It rounds due times, not-before times and TTLs up, so that
+ * none takes effect early.
  */
 public interface ProcessorContext extends ProcessorState {
   /** Requests a side effect, which reaches exactly one {@link Outcome}. */
@@ -18,12 +21,20 @@ public interface ProcessorContext extends ProcessorState {
    */
   void cancelObligation(String supersedeKey);
 
-  /** Appends an event to this stream. It reaches every processor that follows {@code type}. */
+  /**
+   * Appends an event to this stream. It reaches every processor that follows {@code type}.
+   *
+   * <p>An event fails once its emitted and sent descendants have emitted 100,000 events. An
+   * operator's retry restarts that count, and each timer and outcome has its own.
+   */
   void emitEvent(String type, Object data);
 
   /**
    * Appends an event to {@code stream} exactly once, after this stream's earlier events for it. It
    * is an obligation at the provider {@code surety.streams}, which cannot expire or be cancelled.
+   *
+   * <p>The event keeps its source's time and trace. With an archive, one pair of streams carries at
+   * most 2,048 events or about 4 MiB for each upload, of which there are up to ten a second.
    */
   void sendEvent(String stream, String type, Object data);
 

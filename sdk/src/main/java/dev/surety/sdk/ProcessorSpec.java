@@ -6,7 +6,14 @@ import java.lang.annotation.Retention;
 import java.lang.annotation.RetentionPolicy;
 import java.lang.annotation.Target;
 
-/** Declares a {@link Processor}. A worker runs every class in its jar that has this annotation. */
+/**
+ * Declares a {@link Processor}. A worker runs every class in its jar that has this annotation.
+ *
+ * <p>A worker refuses to start for a public processor without the annotation, a duplicate id, two
+ * builds of one class, or a jar without a processor. It scans every class file, unless {@code
+ * META-INF/services/dev.surety.sdk.Processor} lists the classes to run. The class files identify
+ * the build.
+ */
 @Documented
 @Retention(RetentionPolicy.RUNTIME)
 @Target(ElementType.TYPE)
@@ -24,6 +31,11 @@ public @interface ProcessorSpec {
    * The highest version that has a worker gets the events, and retries the streams that another
    * version parked. A new version is required for any change of {@link #stateVersion} or {@link
    * #eventTypes}.
+   *
+   * <p>It is also required for a change of {@link #timerNames} or {@link #onStateVersionChange},
+   * except to declare them for the first time. A lower version takes over once it has been the
+   * highest for 5 s. Events wait meanwhile, unless both have the same event types and state
+   * version.
    */
   int version() default 1;
 
@@ -55,6 +67,8 @@ public @interface ProcessorSpec {
    * The most events that one worker passes to this processor at once, for instance the size of its
    * connection pool. Further events wait, without a timeout. By default thousands can block at
    * once.
+   *
+   * <p>An event that has timed out no longer counts.
    */
   int maxConcurrency() default Integer.MAX_VALUE;
 }

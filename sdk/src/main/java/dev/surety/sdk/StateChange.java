@@ -12,6 +12,9 @@ public enum StateChange {
    * Declares that the state depends only on the stream's events, and on no clock, random number or
    * database. Each stream's state is discarded and rebuilt from history, which records no
    * obligation, emits no event and changes no timer. A rerun needs this too.
+   *
+   * <p>The history begins at the processor's start position. Skipped events stay skipped, and
+   * timers that {@link ProcessorSpec#timerNames} omits are left out.
    */
   REBUILD
 }

@@ -15,6 +15,20 @@ import java.util.stream.Stream;
  * code has read and sets again unchanged, and go with a removed one. An event that changes such an
  * object, or replaces it with a new instance, fails unless the key declares {@link
  * #withRemovedFields} or {@link #withStableIdentity}.
+ *
+ * <ul>
+ *   <li>An unknown field whose value is null never fails the event.
+ *   <li>If an event removes an object and adds one of the same class, as when it edits an element
+ *       of a list, the pair counts as one changed object. The subtypes of a polymorphic type are
+ *       one class.
+ *   <li>An object is unchanged only if the code passes on the instance that {@code get} returned,
+ *       to any position or key. A new one with equal fields can be the next invoice for the same
+ *       amount.
+ *   <li>A {@code JsonNode}, a map and a class with {@code @JsonAnySetter} show every field, so they
+ *       are stored as they are set. {@code @JsonIgnoreProperties} declares nothing.
+ *   <li>A value that release 0.3.0 stored for a lower processor version loses its unknown fields,
+ *       whatever the key declares.
+ * </ul>
  */
 public final class StateKey<T> {
   private final String name;

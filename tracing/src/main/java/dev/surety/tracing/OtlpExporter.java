@@ -31,6 +31,9 @@ import java.util.stream.Stream;
 /**
  * Sends spans to a collector from a bounded queue, on the SDK's own thread. It is loaded only with
  * --otlp-endpoint. The SDK's environment variables apply, such as OTEL_EXPORTER_OTLP_HEADERS.
+ *
+ * <p>The queue has up to 16,384 spans, and an exit waits up to 0.5 s for them. The service names
+ * are surety-node and surety-worker, unless OTEL_SERVICE_NAME is set.
  */
 public final class OtlpExporter implements SpanSink, AutoCloseable {
   /** Holds the spans of the largest append. */

@@ -34,19 +34,21 @@ public record WorkerOptions(
       Runs processors. SIGTERM drains the worker. SIGKILL is safe too.
 
         --nodes URL,...        Nodes to connect to. The worker discovers the others.
-        --token-file FILE      A token with the scope worker.
+        --token-file FILE      A token with the scope worker. Read again at each reconnect.
         --processors JAR,...   Jars or class directories with the processors and their libraries.
         --ca-file FILE         PEM certificates to trust for https. Default: the JDK's.
         --event-timeout TIME   Fails an event that takes longer. Default: 30s.
         --idle-timeout TIME    Evicts the cached state of an idle host. Default: 5m.
-        --memory-budget SIZE   Bounds the cached state of all hosts. Default: 256MiB.
+        --memory-budget SIZE   Bounds the cached state of all hosts. Default: 256MiB. It gets
+                               at most a third of the heap.
         --health-listen HOST:PORT
                                Serves /health/live and /health/ready. Default: no port.
         --otlp-endpoint URL    Exports a span for each traced event to this OpenTelemetry collector.
         --removed-fields PROCESSOR:KEY:PATH
                                Drops a stored state field that the code lacks. Repeatable.
         --stable-identity PROCESSOR:KEY:PATH
-                               Keeps such fields in the object at PATH. Repeatable.
+                               Keeps such fields in the object at PATH. Repeatable. In both
+                               options, KEY is a name or a prefix that ends in *.
         --prepare              Builds the start-up cache and exits, for use in an image build.
       """;
 

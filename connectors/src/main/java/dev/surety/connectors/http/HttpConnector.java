@@ -28,6 +28,16 @@ import java.util.UUID;
 
 /**
  * Surety's own wire protocol, as in docs/reference/connectors.md. The operator states the contract.
+ *
+ * <p>A 2xx whose declared field contradicts its protocol state is unconfirmed. A state that
+ * contradicts the status, and a body that is cut off, are unknown. A 409 with the state {@code
+ * applied} is applied, and a 408 with the state {@code absent} is sent again. A lookup proves
+ * something only with status 200, and its {@code absent} never does if it comes from a cache.
+ *
+ * <p>An unconfirmed send that no lookup finds is sent again while its key window is open. Without
+ * keys it waits for {@code doubt_timeout}, because the 2xx may have queued it. While an account is
+ * paused for unconfirmed sends, a probe without keys can end as outcome_unknown, so probes are 10 s
+ * to 5 minutes apart.
  */
 public final class HttpConnector implements Connector {
   private static final String SIGNING_SECRET = "secret";

@@ -16,6 +16,9 @@ import java.util.stream.Stream;
 /**
  * Declares what the responses of one form prove.
  *
+ * <p>A rule can list any 2xx, 303, and any 4xx except 401, 407, 408, 429 and 499. The value "{key}"
+ * stands for the idempotency key.
+ *
  * @param statuses empty for every 2xx, and for a rejection also every 4xx that can be declared
  * @param condition on the value at {@code pointer} and the idempotency key
  * @param isFinalForKey the provider gives this decline to every request with the key

@@ -16,6 +16,10 @@ import java.util.Optional;
 /**
  * Reads the responses to one kind of request. A response proves only what a rule declares.
  *
+ * <p>A rule with a pointer overrides one without, and a response that still matches two meanings
+ * proves neither. If no rule matches, 401 and 407 pause the account, 403, 404 and 414 are refused,
+ * and the other misconfigured statuses pause the target.
+ *
  * @param result where a success has the outcome's result. Empty for the whole body
  */
 record ReplyTable(List<ReplyRule> rules, Optional<JsonPointer> result, boolean answersSend) {

@@ -15,6 +15,10 @@ import java.util.stream.Stream;
 /**
  * The method, path and headers of a send, a lookup or an abort.
  *
+ * <p>A payload without a string, number or boolean for a placeholder is refused, since the template
+ * may be wrong. It is invalid if a value has over 2,048 characters, or is empty or makes a dot
+ * segment in the path.
+ *
  * @param path relative to the provider's url, and perhaps with a query
  */
 record RequestTemplate(String method, Template path, Map<String, Template> headers) {

@@ -8,7 +8,12 @@ import dev.surety.protocol.Rollouts;
 import dev.surety.protocol.Rule;
 import org.jspecify.annotations.Nullable;
 
-/** Starts, changes and ends the rollout of one version to a share of a processor's streams. */
+/**
+ * Starts, changes and ends the rollout of one version to a share of a processor's streams.
+ *
+ * <p>Until the rollout ends, the registered version does not change, and no other new version gets
+ * events. Only a new rollout lifts the bar on an aborted version.
+ */
 final class RolloutRules {
   /** Of all processors together. The oldest is dropped. */
   private static final int MAX_ABORTED_COUNT = 1000;

@@ -8,7 +8,12 @@ import dev.surety.protocol.StreamRecord;
 import dev.surety.protocol.TraceContext;
 import dev.surety.protocol.Traceparent;
 
-/** Finds the trace context of a record, and derives that of its consequences. */
+/**
+ * Finds the trace context of a record, and derives that of its consequences.
+ *
+ * <p>Without an exporter, or if a context is not sampled, consequences and their requests carry it
+ * unchanged. Timers that set each other stay in one trace. Rebuilds and imports have no spans.
+ */
 public final class TraceContexts {
   private TraceContexts() {}
 

@@ -37,7 +37,14 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 
-/** Marks events to be run again, and records their obligations when a rebuild reaches them. */
+/**
+ * Marks events to be run again, and records their obligations when a rebuild reaches them.
+ *
+ * <p>New events of the stream wait for that rebuild. The commit checks the proof of no effect
+ * again, and records the action skip_rerun if a resubmit or a restore has voided it. The replaced
+ * obligations can no longer be resubmitted. Supersede keys take up to two more rebuilds, in one of
+ * which {@code isRebuilding} is false.
+ */
 public final class RerunApplier {
   private RerunApplier() {}
 

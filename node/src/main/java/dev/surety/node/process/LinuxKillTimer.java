@@ -18,6 +18,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * A POSIX timer on 64-bit Linux that sends a fatal signal to the thread that opened it. Its clock
  * runs while the process is stopped or frozen, and while the system is suspended.
+ *
+ * <p>The process exits with status 137. The first process of a container exits with status 14, and
+ * only when it is continued. A process in the freezer of cgroup v1 exits only when it is thawed.
+ * Until then, what its socket buffers hold counts as being in the network.
  */
 public final class LinuxKillTimer implements KillTimer, AutoCloseable {
   public static final boolean SUPPORTED = "Linux".equals(System.getProperty("os.name"));

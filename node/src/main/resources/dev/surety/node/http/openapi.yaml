@@ -3,7 +3,16 @@ openapi: 3.1.0
 info:
   title: Surety
   version: "1"
-  description: Event streams whose processors cause side effects exactly once. Any node serves any stream.
+  description: |
+    Event streams whose processors cause side effects exactly once. Any node serves any stream.
+
+    Stream names are compared byte by byte, and + in a path is a plus sign. Browsers and some proxies rewrite the names
+    . and .. even when they are encoded.
+
+    A request line may have 16 KiB and the headers 64 KiB. A request with over 100 headers can get 429. A connection is
+    closed after 10 idle minutes. With the default heap, a node holds 96 MiB of requests and up to 216 MiB of pages, and
+    the tokens of one stream prefix get three quarters of each. Past that share of unread output, a page of 128 KiB or
+    more gets 429, and otherwise the connection is closed. Each partition serves two reads of over 32 KiB at once.
 security: [{token: []}]
 components:
   securitySchemes:
@@ -22,7 +31,11 @@ components:
       description: The processor, once every partition has committed the change
       content: {application/json: {schema: {type: object, required: [id, state], properties: {id: {type: string}, state: {enum: [active, paused, removed]}}}}}
     BulkPage:
-      description: The items of one page. Repeat the request with next_page_token until that is null
+      description: |
+        The items of one page. Repeat the request with next_page_token until that is null. A page with a 4xx has changed
+        nothing. After a change of leader, the items can be incomplete. A repeated skip also skips the events that have
+        parked since, unless both have the same until. A rerun gets 409 if another version is registered between its
+        pages.
       content:
         application/json:
           schema:
@@ -38,7 +51,26 @@ components:
                     stream: {type: string}
                     offset: {type: integer}
                     obligation_id: {type: [string, "null"]}
-                    refusal: {enum: [too_late, already_withdrawn, changed, needs_reason, not_allowed, open, fulfilled, unproven, superseded, followed_up, replaced, already_rerun, undeclared_timer, newer_timer, trimmed, predates_upgrade, predates_restore, may_precede_registration, too_early, not_listed, rescheduled, overdue, withdrawn, unknown_provider, null]}
+                    refusal:
+                      enum: [too_late, already_withdrawn, changed, needs_reason, not_allowed, open, fulfilled, unproven, superseded, followed_up, replaced, already_rerun, undeclared_timer, newer_timer, trimmed, predates_upgrade, predates_restore, may_precede_registration, too_early, not_listed, rescheduled, overdue, withdrawn, unknown_provider, null]
+                      description: |
+                        Why the item was left out. The manual's guides to bad deploys and recovery explain the others.
+
+                        - too_late: a request may have reached a provider that cannot prove absence.
+                        - already_withdrawn: it only waits for the provider's proof.
+                        - changed: it changed during the request. Repeat the request to see how.
+                        - needs_reason: the action would decide about a rebuild, so select the stream by its reason.
+                        - not_allowed: the action does not apply to this reason or this code.
+                        - replaced: the event is the outcome of an obligation that a rerun has replaced.
+                        - already_rerun: this version has already run the event again.
+                        - undeclared_timer: the event is a timer that the registered timerNames do not match.
+                        - newer_timer: before feature version 3, the event is a timer that a rolled-back version has set.
+                        - predates_upgrade: the event precedes feature version 2, and so does a later emitted event or
+                          timer of its stream, through which it may have had an effect.
+                        - predates_restore: deny each of the event's obligations first. An event without one cannot be
+                          rerun.
+                        - may_precede_registration: release 0.1.0 stored the event, possibly before a LATEST processor
+                          was registered. Decide that at the parked stream, and request the rerun again.
               next_page_token: {type: [string, "null"]}
     TimerPage:
       description: The timers of one page. Repeat the request with next_page_token until that is null
@@ -296,6 +328,24 @@ components:
         waiting_reason:
           enum: [behind_earlier_obligation, not_before, rate_limit, concurrency_limit, paused, circuit_open, misconfigured,
                  throttled, call_in_flight, retry_backoff, accepted, in_doubt, refused, outdated_settings, archive, credentials, earlier_request, withheld, ready, none, null]
+          description: |
+            What an open obligation waits for.
+
+            - behind_earlier_obligation: blocked_by, which has the same stream, provider and target.
+            - earlier_request: an unanswered request of blocked_by to lapse.
+            - not_before: its not-before time.
+            - archive: the upload that has to precede its request.
+            - credentials: its account's token from the resolver.
+            - rate_limit, concurrency_limit: a permit, or memory for the call.
+            - refused: the cause of a refusal to be corrected.
+            - outdated_settings: an operator to repin it.
+            - throttled: the provider's Retry-After time.
+            - paused: an operator to resume the provider or account.
+            - circuit_open, misconfigured: a probe to succeed.
+            - call_in_flight, retry_backoff, ready: the current or the next call.
+            - accepted: the result of a request that the provider is working on.
+            - withheld: its lookup or its outcome_unknown, after a restore.
+            - in_doubt: proof of whether a request took effect, or an operator.
         waiting_detail: {type: [string, "null"], description: The reason as a sentence}
         blocked_by: {type: [string, "null"], description: The head of its lane}
         attempt_count: {type: integer}
@@ -658,6 +708,21 @@ paths:
     post:
       operationId: appendEvents
       summary: Append events atomically. A repeated id returns its first offset, or 409 if its content differs
+      description: |
+        Whitespace, the order of keys, the escapes of strings, the content mode and the trace context are not content.
+        The stored originals of an append's repeats may be 16 MiB larger in all. A repeat succeeds whatever
+        expected_offset is.
+
+        ce- headers are unquoted and then percent-decoded, except for a value that encoding cannot have produced. A
+        malformed traceparent or tracestate is dropped, and the event is stored.
+
+        These get 400: invalid UTF-8, content after the JSON value, an attribute that occurs twice, a key with two
+        different values, an unpaired surrogate in an attribute, and an attribute that CloudEvents 1.0 forbids. In data,
+        a number may have 1,000 characters and a key 50,000.
+
+        A wait counts from when the events are stored, and continues through a change of leader. With an archive, it
+        shows an outcome other than fulfilled, or the result of a repeatable call, only once that is archived. If the
+        node holds too many waits, the answer is 429 and nothing is stored.
       x-scope: append
       parameters:
         - {name: expected_offset, in: query, description: 409 unless this is the stream's next offset, schema: {type: integer, minimum: 0}}
@@ -696,6 +761,14 @@ paths:
     get:
       operationId: readEvents
       summary: Read a page of records, or follow the stream as server-sent events
+      description: |
+        JSON data comes back byte for byte, without whitespace between tokens. Text and XML come back as a string, other
+        data as data_base64, and extension attributes as strings. An event without a source is shown with its stream's
+        path, and appending it in that form is a repeat.
+
+        A tail's response header Surety-Previous-Event has the id of the record before the first one, for a client that
+        reconnects before any has arrived. An idle tail gets a comment line every 5 s. The node closes a tail after 30 s
+        without a leader, if the client takes over 60 s for one page, and when its token is revoked.
       x-scope: read
       parameters:
         - {name: from, in: query, description: "A negative offset counts from the end. A trimmed one gives 410. Default: the first record that is left", schema: {type: integer}}

@@ -16,6 +16,28 @@ import java.util.Set;
  * result is unknown.
  *
  * <p>Nodes find implementations with {@link java.util.ServiceLoader}.
+ *
+ * <p>{@link InvalidSettingException} from a {@code build} method pauses the account, and an
+ * unexpected exception pauses the target. The calls read their responses as this evidence, besides
+ * that of {@link Evidence#fromStatus}:
+ *
+ * <ul>
+ *   <li>A send: applied, pending, unconfirmed, inconclusive, declined, declinedRequest,
+ *       declinedPendingAbort, invalid, refused or aborted.
+ *   <li>A lookup: applied, pending, inconclusive, declined, aborted, absent, unused, untraceable or
+ *       morePages. Each page costs one permit.
+ *   <li>An abort: applied, pending, inconclusive, declined, aborted or morePages.
+ *   <li>A prepare call: prepared or morePages. With {@code abort} but no {@code cleanup}, an abort
+ *       follows an expired or invalid outcome that leaves the object unused.
+ * </ul>
+ *
+ * <p>The runtime uses HTTP/1.1 without redirects or a proxy, adds the event's {@code traceparent},
+ * tries each address of the host, and resets the connection at {@code call_timeout}. It waits at
+ * most half of that time for a connection, and replaces a busy one after about a minute, so that
+ * calls follow a change of address.
+ *
+ * <p>A library in the connector's jar takes precedence over the node's copy, except for Surety,
+ * SLF4J, and Jackson's core, databind and annotations.
  */
 public interface Connector {
   /** Returns the value of {@code connector} that selects this one in the configuration. */

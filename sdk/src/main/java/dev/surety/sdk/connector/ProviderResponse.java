@@ -9,7 +9,14 @@ import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** A provider's complete HTTP response. Not thread-safe. */
+/**
+ * A provider's complete HTTP response. Not thread-safe.
+ *
+ * <p>The body is decoded from UTF-8, UTF-16, UTF-32 or the charset of its Content-Type. A
+ * compressed body leaves the call in doubt unless it is gzip or deflate of at most 1 MiB. JSON over
+ * 8 MiB, or over 1 MiB and 100,000 values, arrives with its long strings, arrays and objects cut,
+ * and never proves an absence. Any other body over 8 MiB arrives empty.
+ */
 public final class ProviderResponse {
   private final int status;
   private final Function<String, @Nullable String> headers;

@@ -27,6 +27,9 @@ import java.util.stream.Stream;
  *
  * <p>It cannot measure a bound: the lengths of key_retention and request_lifetime, and lookup_lag
  * under load, remain the provider's word.
+ *
+ * <p>Each call is shown every status from 100 to 599 with a proxy's bodies. No error but a 422 may
+ * be read as final, and of the 2xx statuses only a 202 may be read as pending.
  */
 public final class ConnectorConformance {
   private static final Set<Kind> EFFECT_OR_DOUBT =

@@ -32,7 +32,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 
-/** Fills one page of the outcome feed. Partitions take turns, so that a busy one hides no other. */
+/**
+ * Fills one page of the outcome feed. Partitions take turns, so that a busy one hides no other.
+ *
+ * <p>The feed skips to {@code since} and stops at {@code until}. Between them it reads one key for
+ * each chunk of outcomes, and the records of those that match.
+ */
 final class OutcomeFeed {
   private static final Map<OutcomeKind, List<Cause>> CAUSES_BY_KIND =
       new EnumMap<>(
