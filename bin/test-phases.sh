@@ -130,6 +130,10 @@ test_package() {
   cd "$work_directory"
   installation/surety-*/bin/surety demo
   "$repository_root/bin/check-links" installation/surety-*
+  # Maven would copy this build of the SDK into the user's local repository.
+  find_java_home javac
+  "$java_home/bin/javac" --release 21 -proc:none -d starter-classes -cp "$(echo installation/surety-*/lib)/*" \
+    installation/surety-*/examples/billing/src/main/java/com/example/*.java
 }
 
 # Takes the language. Its build writes among the sources, which other phases are reading.

@@ -40,7 +40,20 @@ original. The backup has no trace of the rerun, so the manual tells the operator
 
 ## Times
 
-They are in [the manual](../docs/guides/bad-deploys.md#speed). From 100,000 to 1,000,000 obligations, time grew 7 to 15 times, with a build on the same cores during the larger
+One run of one node, one worker and the Java client, all on three cores of a machine that was also running builds. The figures show how time grows, and
+are no benchmark. Obligations were in streams of 1,000, and each import went to one stream.
+
+| Seconds | 5,000 | 100,000 | 1,000,000 | 10,000,000 |
+|---|---|---|---|---|
+| List obligations by version | 0.6 | 3.0 | 21 | |
+| Cancel, dry run | 0.2 | 0.9 | 13 | |
+| Cancel | 0.4 | 2.5 | 33 | |
+| Rerun, until every stream is rebuilt | 0.9 | 9.1 | 125 | |
+| Import, until the state is built | | 1.0 | 9.3 | 108 |
+
+Retrying 10,000 parked streams took 0.6 s, and skipping them 0.1 s. The node's resident memory was 1.0 GiB after 100,000 obligations, and at most 1.4 GiB after each larger step.
+
+From 100,000 to 1,000,000 obligations, time grew 7 to 15 times, with a build on the same cores during the larger
 steps, which also scanned the earlier steps' open obligations. A probe read a stream's head every 5 ms, in turn on 64 streams. Its slowest answer during any of the new operations took 161 ms.
 
 ## What remains
