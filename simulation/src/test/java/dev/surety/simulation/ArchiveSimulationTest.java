@@ -25,6 +25,12 @@ class ArchiveSimulationTest {
     assertThat(totals.get("archive/doubt/deadline")).isPositive();
   }
 
+  /** A lookup that began under faults reports pending work after them, and after its timeout. */
+  @Test
+  void justifiesAnAbortAfterALookupThatTimedOut() {
+    assertThat(SimulatedCluster.runSeed(800_000_162).counts()).isNotEmpty();
+  }
+
   /** Lookups multiply the states, so bin/simulate explores most contracts that have one. */
   @Test
   void explorationFindsNoViolationAcrossARestore() {

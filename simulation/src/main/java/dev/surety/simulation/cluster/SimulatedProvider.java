@@ -60,7 +60,8 @@ final class SimulatedProvider {
       lastSendTimesNs.put(key, timeline.getNowNs());
     }
     double ambiguity = cluster.scenario.ambiguityProbability();
-    boolean outage = cluster.hasFaults() && timeline.getNowNs() < outageEndNs;
+    boolean beganUnderFaults = cluster.hasFaults();
+    boolean outage = beganUnderFaults && timeline.getNowNs() < outageEndNs;
     if (cluster.drawFault(ambiguity / 3) || (outage && timeline.drawChance(0.8))) {
       return;
     }
@@ -77,14 +78,18 @@ final class SimulatedProvider {
         () -> {
           cluster.checker.restores.addRunningSends(-sendCount);
           Evidence.Builder reply = Evidence.newBuilder();
-          reply.setKind(handleRequest(call, reply));
+          reply.setKind(handleRequest(call, reply, !beganUnderFaults && !cluster.hasFaults()));
           if (!outage && !cluster.drawFault(ambiguity / 3)) {
             onReply.accept(reply.build());
           }
         });
   }
 
-  private EvidenceKind handleRequest(ProviderCall call, Evidence.Builder reply) {
+  /**
+   * @param isFaultless the call began after the faults, so its reply precedes the call's timeout
+   */
+  private EvidenceKind handleRequest(
+      ProviderCall call, Evidence.Builder reply, boolean isFaultless) {
     if (cluster.drawFault(0.05)) {
       reply.setRetryAfterMs(timeline.random.nextLong(500));
       return timeline.drawChance(0.9)
@@ -139,7 +144,7 @@ final class SimulatedProvider {
       reply.setAcknowledged(true);
       return EvidenceKind.EVIDENCE_KIND_PENDING;
     }
-    if (kind == EvidenceKind.EVIDENCE_KIND_PENDING && !cluster.hasFaults()) {
+    if (kind == EvidenceKind.EVIDENCE_KIND_PENDING && isFaultless) {
       failedLookupKeys.remove(call.obligation().getIdempotencyKey());
     }
     return kind;
