@@ -88,6 +88,7 @@ final class PromiseChecker {
   final TimeChecker time;
   final List<MemoryStore> stores = new ArrayList<>();
   final List<StateMachine> machines = new ArrayList<>();
+  final List<IndexChecker> indexes = new ArrayList<>();
   final DeployChecker deploys = new DeployChecker();
   final RerunChecker reruns = new RerunChecker();
   final RestoreChecker restores = new RestoreChecker();
@@ -121,6 +122,7 @@ final class PromiseChecker {
     this.time = time;
     this.scenario = scenario;
     for (int index = 0; index < Scenario.PARTITION_COUNT; index++) {
+      indexes.add(new IndexChecker());
       stores.add(new MemoryStore());
       machines.add(new StateMachine(stores.getLast(), /* hashSeed= */ 0));
     }
@@ -173,7 +175,7 @@ final class PromiseChecker {
         records.add(record);
       }
     }
-    IndexChecker.checkIndexes(machine.getState());
+    indexes.get(partition).checkIndexes(machine.getState());
   }
 
   /** Returns the streams that {@code batch} has changed. */

@@ -7,19 +7,14 @@ import dev.surety.core.store.BaseStore;
 import dev.surety.core.store.BufferedStore;
 import dev.surety.core.store.ChangeSet;
 import dev.surety.core.store.Key;
-import dev.surety.core.store.MemoryStore;
 import dev.surety.protocol.CommandBatch;
 import dev.surety.protocol.FlushedChanges;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,17 +23,18 @@ import org.jspecify.annotations.Nullable;
  * The reference parses each entry, applies it in a new state machine, and flushes at once.
  */
 final class ReplayChecker {
-  private final RecordingStore reference = new RecordingStore();
+  private final ReferenceStore reference;
 
-  /** The keys that each entry wrote, by its index minus 1. */
-  private final List<Set<Key>> writtenKeys = new ArrayList<>();
-
-  /** Each key's values in the reference, by the index of the entry that wrote them. */
-  private final Map<Key, NavigableMap<Long, byte @Nullable []>> versions = new HashMap<>();
+  /**
+   * @param onChange gets each change of the reference, with a null value for a deletion
+   */
+  ReplayChecker(BiConsumer<Key, byte @Nullable []> onChange) {
+    reference = new ReferenceStore(onChange);
+  }
 
   /** Takes the next committed entry. */
   void addEntry(CommandBatch batch) {
-    long index = writtenKeys.size() + 1L;
+    long index = reference.startEntry();
     var machine = new StateMachine(reference, /* hashSeed= */ index);
     try {
       machine.applyBatch(index, CommandBatch.parseFrom(batch.toByteString()), StateObserver.NONE);
@@ -46,10 +42,11 @@ final class ReplayChecker {
       throw new AssertionError("entry " + index + " cannot be parsed", e);
     }
     machine.flushChanges();
-    writtenKeys.add(Set.copyOf(reference.writes.keySet()));
-    reference.writes.forEach(
-        (key, value) -> versions.computeIfAbsent(key, _ -> new TreeMap<>()).put(index, value));
-    reference.writes.clear();
+  }
+
+  /** Forgets the entries after {@code index}. */
+  void truncate(long index) {
+    reference.truncate(index);
   }
 
   /** Requires that {@code changes} lead from the reference at their base index to their own. */
@@ -61,56 +58,52 @@ final class ReplayChecker {
     var buffer = new BufferedStore(installed, /* hashSeed= */ 0);
     buffer.addEncodedChanges(changes.getChanges());
     buffer.flush();
-    Set<Key> keys = new TreeSet<>(installed.writes.keySet());
-    writtenKeys
-        .subList((int) changes.getBaseIndex(), (int) changes.getAppliedIndex())
-        .forEach(keys::addAll);
-    for (Key key : keys) {
-      byte[] expected = findValue(key, changes.getAppliedIndex());
-      byte[] actual = installed.writes.getOrDefault(key, findValue(key, changes.getBaseIndex()));
-      if (!Arrays.equals(expected, actual)) {
-        throw new AssertionError(
-            "replay differs at index %d, table %c, key %s: applied %s, installed %s"
-                .formatted(
-                    changes.getAppliedIndex(),
-                    (char) key.getBytes()[0],
-                    formatBytes(key.getBytes()),
-                    formatBytes(expected),
-                    formatBytes(actual)));
+    long index = changes.getAppliedIndex();
+    installed.writes.forEach((key, value) -> checkValue(key, index, value));
+    for (Key key : reference.listChangedKeys(changes.getBaseIndex(), index)) {
+      if (!installed.writes.containsKey(key)) {
+        checkValue(key, index, reference.findValue(key, changes.getBaseIndex()));
       }
     }
   }
 
-  private byte @Nullable [] findValue(Key key, long index) {
-    NavigableMap<Long, byte @Nullable []> values = versions.get(key);
-    var version = values == null ? null : values.floorEntry(index);
-    return version == null ? null : version.getValue();
+  private void checkValue(Key key, long index, byte @Nullable [] actual) {
+    byte[] expected = reference.findValue(key, index);
+    if (!Arrays.equals(expected, actual)) {
+      throw new AssertionError(
+          "replay differs at index %d, table %c, key %s: applied %s, installed %s"
+              .formatted(
+                  index,
+                  (char) key.getBytes()[0],
+                  formatBytes(key.getBytes()),
+                  formatBytes(expected),
+                  formatBytes(actual)));
+    }
   }
 
   private static String formatBytes(byte @Nullable [] bytes) {
     return bytes == null ? "nothing" : HexFormat.of().formatHex(bytes);
   }
 
+  /** An empty store that records what is written to it. */
   private static final class RecordingStore implements BaseStore {
     /** A null value is a deletion. */
     final Map<Key, byte @Nullable []> writes = new HashMap<>();
 
-    private final MemoryStore contents = new MemoryStore();
-
     @Override
     public byte @Nullable [] get(byte[] key) {
-      return contents.get(key);
+      return null;
     }
 
     @Override
     public List<Entry> scan(byte[] from, byte[] to, int limit, long maxBytes) {
-      return contents.scan(from, to, limit, maxBytes);
+      return List.of();
     }
 
     @Override
     public void write(ChangeSet changes) {
       changes.visitChanges((key, value) -> writes.put(new Key(key), value));
-      contents.write(changes);
+      changes.markWritten();
     }
 
     @Override

@@ -279,7 +279,8 @@ public final class SimulatedCluster {
               index,
               nodes,
               checker.time::checkProposal,
-              batch -> checker.checkCommit(partition, batch)));
+              batch -> checker.checkCommit(partition, batch),
+              new ReplayChecker(checker.indexes.get(index)::recordChange)));
     }
     deployRelease(1);
     clockFaults.stepClocks();

@@ -27,7 +27,7 @@ final class SimulatedLog {
   private final Consumer<CommandBatch> onCommitted;
   private final List<Entry> committed = new ArrayList<>();
   private final Deque<Entry> uncommitted = new ArrayDeque<>();
-  private ReplayChecker replay = new ReplayChecker();
+  private final ReplayChecker replay;
   private @Nullable NodeProcess leader;
   private long term;
   private boolean leaderStarted;
@@ -37,12 +37,14 @@ final class SimulatedLog {
       int partitionIndex,
       List<SimulatedNode> nodes,
       Consumer<CommandBatch> onProposed,
-      Consumer<CommandBatch> onCommitted) {
+      Consumer<CommandBatch> onCommitted,
+      ReplayChecker replay) {
     this.timeline = timeline;
     this.partitionIndex = partitionIndex;
     this.nodes = nodes;
     this.onProposed = onProposed;
     this.onCommitted = onCommitted;
+    this.replay = replay;
     timeline.repeatWhile(() -> true, 600, this::checkLeader);
   }
 
@@ -91,8 +93,7 @@ final class SimulatedLog {
   List<CommandBatch> truncate(long count) {
     uncommitted.clear();
     committed.subList((int) count, committed.size()).clear();
-    replay = new ReplayChecker();
-    committed.forEach(entry -> replay.addEntry(entry.batch()));
+    replay.truncate(count);
     return committed.stream().map(Entry::batch).toList();
   }
 
@@ -122,8 +123,8 @@ final class SimulatedLog {
   private void commitEntry() {
     Entry entry = uncommitted.removeFirst();
     committed.add(entry);
-    onCommitted.accept(entry.batch());
     replay.addEntry(entry.batch());
+    onCommitted.accept(entry.batch());
   }
 
   private void scheduleReplication() {

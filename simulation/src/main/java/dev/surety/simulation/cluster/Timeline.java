@@ -1,6 +1,5 @@
 package dev.surety.simulation.cluster;
 
-import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
@@ -11,12 +10,18 @@ public final class Timeline {
   public static final long NS_PER_MS = 1_000_000;
   private static final long START_WALL_MS = 1_800_000_000_000L;
 
-  private record Task(long timeNs, long sequence, Runnable action) {}
+  private record Task(long timeNs, long sequence, Runnable action) implements Comparable<Task> {
+    @Override
+    public int compareTo(Task other) {
+      return timeNs != other.timeNs
+          ? Long.compare(timeNs, other.timeNs)
+          : Long.compare(sequence, other.sequence);
+    }
+  }
 
   public final SplittableRandom random;
 
-  private final PriorityQueue<Task> tasks =
-      new PriorityQueue<>(Comparator.comparingLong(Task::timeNs).thenComparingLong(Task::sequence));
+  private final PriorityQueue<Task> tasks = new PriorityQueue<>();
   private long nowNs;
   private long stepCount;
   private long nextSequence;
