@@ -18,7 +18,30 @@ public final class SimulationMain {
       """
       Usage: bin/simulate seeds FIRST_SEED SEED_COUNT
              bin/simulate consensus FIRST_SEED SEED_COUNT
-             bin/simulate explore ATTEMPT_COUNT MESSAGE_COUNT [RESTORE_COUNT]""";
+             bin/simulate explore ATTEMPT_COUNT MESSAGE_COUNT [RESTORE_COUNT]
+
+      For seeds, FIRST_SEED is the start of a range, plus an offset, plus any number below 1000000.
+
+        Range       Workload
+        0           Faults and deploys, and restores from copies in a fifth of the seeds
+        800000000   The loss of every disk, or disk images, with an archive
+        900000000   Restores from copies with timers, chained outcomes and supersede keys
+        1000000000  Imports, pauses, bulk cancellations, resubmits and reruns
+        9000000000  The same, and the rollback and removal of a processor
+
+        Offset      Adds
+        5000000     Five nodes and replicas, also on top of an offset of whole tens of millions
+        22000000    A repeatable provider
+        40000000    Waits, kept timers and traces
+        50000000    Retention rules of seconds
+        51000000    Retention rules and erasures
+        60000000    Erasures
+        70000000    Sent events and rollouts
+        71000000    Sent events, rollouts, and bulk denials after a restore from copies
+        90000000    Sent events, rollouts and erasures
+
+      For consensus, the wall clocks stand still from seed 100000000 on. From 200000000 on, there
+      are seven machines, mostly five voters, and two faulty disks at once.""";
 
   private final Map<String, Long> totals = new ConcurrentSkipListMap<>();
   private final AtomicLong violationCount = new AtomicLong();

@@ -2,6 +2,7 @@ package dev.surety.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.surety.simulation.cluster.SeedRanges;
 import dev.surety.simulation.cluster.SimulatedCluster;
 import dev.surety.simulation.explore.Explorer;
 import java.util.Map;
@@ -15,7 +16,7 @@ class ArchiveSimulationTest {
     Map<String, Long> totals = new ConcurrentHashMap<>();
     LongStream.range(0, 80)
         .parallel()
-        .mapToObj(index -> SimulatedCluster.runSeed(SimulatedCluster.FIRST_ARCHIVE_SEED + index))
+        .mapToObj(index -> SimulatedCluster.runSeed(SeedRanges.FIRST_ARCHIVE_SEED + index))
         .forEach(
             result ->
                 result.counts().forEach((name, count) -> totals.merge(name, count, Long::sum)));

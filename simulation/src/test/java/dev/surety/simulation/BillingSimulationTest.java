@@ -2,6 +2,7 @@ package dev.surety.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.surety.simulation.cluster.SeedRanges;
 import dev.surety.simulation.cluster.SimulatedCluster;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -13,8 +14,7 @@ class BillingSimulationTest {
     List<SimulatedCluster.Result> results =
         LongStream.range(0, 60)
             .parallel()
-            .mapToObj(
-                index -> SimulatedCluster.runSeed(SimulatedCluster.FIRST_BILLING_SEED + index))
+            .mapToObj(index -> SimulatedCluster.runSeed(SeedRanges.FIRST_BILLING_SEED + index))
             .toList();
 
     assertThat(sumCounts(results, "restore/withheld/billing/failed")).isGreaterThan(300);

@@ -2,6 +2,7 @@ package dev.surety.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.surety.simulation.cluster.SeedRanges;
 import dev.surety.simulation.cluster.SimulatedCluster;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -9,9 +10,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class FiveReplicaSimulationTest {
   @ParameterizedTest
-  @ValueSource(longs = {0, SimulatedCluster.FIRST_ARCHIVE_SEED})
+  @ValueSource(longs = {0, SeedRanges.FIRST_ARCHIVE_SEED})
   void keepsEveryPromiseOnFiveNodes(long rangeStart) {
-    long firstSeed = rangeStart + SimulatedCluster.FIVE_REPLICA_SEED_OFFSET;
+    long firstSeed = rangeStart + SeedRanges.FIVE_REPLICA_SEED_OFFSET;
 
     assertThat(
             LongStream.range(firstSeed, firstSeed + 15)

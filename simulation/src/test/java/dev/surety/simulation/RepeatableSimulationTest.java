@@ -2,6 +2,7 @@ package dev.surety.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.surety.simulation.cluster.SeedRanges;
 import dev.surety.simulation.cluster.SimulatedCluster;
 import dev.surety.simulation.explore.Explorer;
 import java.util.stream.LongStream;
@@ -11,12 +12,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class RepeatableSimulationTest {
   @ParameterizedTest
-  @ValueSource(longs = {0, SimulatedCluster.FIRST_ARCHIVE_SEED})
+  @ValueSource(longs = {0, SeedRanges.FIRST_ARCHIVE_SEED})
   void keepsOrderAndTrueOutcomesWhileEffectsRepeat(long firstSeed) {
     long repeatCount =
         LongStream.range(0, 30)
             .parallel()
-            .map(index -> firstSeed + SimulatedCluster.REPEATABLE_SEED_OFFSET + index)
+            .map(index -> firstSeed + SeedRanges.REPEATABLE_SEED_OFFSET + index)
             .map(
                 seed -> SimulatedCluster.runSeed(seed).counts().getOrDefault("repeated_effect", 0L))
             .sum();

@@ -2,6 +2,7 @@ package dev.surety.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.surety.simulation.cluster.SeedRanges;
 import dev.surety.simulation.cluster.SimulatedCluster;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -13,7 +14,7 @@ class RerunSimulationTest {
   void neverDuplicatesAnEffect() {
     long rerunCount =
         LongStream.range(0, 150)
-            .mapToObj(index -> SimulatedCluster.runSeed(SimulatedCluster.FIRST_RERUN_SEED + index))
+            .mapToObj(index -> SimulatedCluster.runSeed(SeedRanges.FIRST_RERUN_SEED + index))
             .mapToLong(result -> result.counts().getOrDefault("rerun/obligation", 0L))
             .sum();
     assertThat(rerunCount).isGreaterThan(100);

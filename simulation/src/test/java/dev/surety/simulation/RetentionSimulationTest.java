@@ -2,6 +2,7 @@ package dev.surety.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.surety.simulation.cluster.SeedRanges;
 import dev.surety.simulation.cluster.SimulatedCluster;
 import java.util.Map;
 import java.util.TreeMap;
@@ -15,14 +16,14 @@ class RetentionSimulationTest {
   @ValueSource(
       longs = {
         0,
-        SimulatedCluster.FIRST_ARCHIVE_SEED,
-        SimulatedCluster.FIRST_BILLING_SEED,
-        SimulatedCluster.FIRST_RERUN_SEED
+        SeedRanges.FIRST_ARCHIVE_SEED,
+        SeedRanges.FIRST_BILLING_SEED,
+        SeedRanges.FIRST_RERUN_SEED
       })
   void trimsNothingThatIsNeededAndEverythingElse(long firstSeed) {
     Map<String, Long> counts = new TreeMap<>();
     for (int index = 0; index < SEED_COUNT; index++) {
-      SimulatedCluster.runSeed(firstSeed + SimulatedCluster.FIRST_RETENTION_SEED + index)
+      SimulatedCluster.runSeed(firstSeed + SeedRanges.FIRST_RETENTION_SEED + index)
           .counts()
           .forEach((name, count) -> counts.merge(name, count, Long::sum));
     }

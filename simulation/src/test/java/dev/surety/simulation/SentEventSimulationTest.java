@@ -1,11 +1,12 @@
 package dev.surety.simulation;
 
-import static dev.surety.simulation.cluster.SimulatedCluster.FIRST_ARCHIVE_SEED;
-import static dev.surety.simulation.cluster.SimulatedCluster.FIRST_BILLING_SEED;
-import static dev.surety.simulation.cluster.SimulatedCluster.FIRST_RERUN_SEED;
-import static dev.surety.simulation.cluster.SimulatedCluster.SENT_EVENT_SEED_OFFSET;
+import static dev.surety.simulation.cluster.SeedRanges.FIRST_ARCHIVE_SEED;
+import static dev.surety.simulation.cluster.SeedRanges.FIRST_BILLING_SEED;
+import static dev.surety.simulation.cluster.SeedRanges.FIRST_RERUN_SEED;
+import static dev.surety.simulation.cluster.SeedRanges.SENT_EVENT_SEED_OFFSET;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.surety.simulation.cluster.SeedRanges;
 import dev.surety.simulation.cluster.SimulatedCluster;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -29,5 +30,21 @@ class SentEventSimulationTest {
     assertThat(totals.get("sent/fulfilled")).isGreaterThan(1_000);
     assertThat(totals.get("sent/old")).isGreaterThan(20);
     assertThat(totals.get("rollout/canary_delivery")).isGreaterThan(20);
+  }
+
+  @Test
+  void repeatsNoWorkAfterBulkDenialsOfListedWork() {
+    long firstSeed = FIRST_BILLING_SEED + SeedRanges.BULK_DENIAL_SEED_OFFSET;
+    Map<String, Long> totals = new ConcurrentHashMap<>();
+    LongStream.range(firstSeed, firstSeed + 12)
+        .parallel()
+        .mapToObj(SimulatedCluster::runSeed)
+        .forEach(
+            result ->
+                result.counts().forEach((name, count) -> totals.merge(name, count, Long::sum)));
+
+    assertThat(totals.get("sent/old")).isPositive();
+    assertThat(totals.get("sent/bulk_denial/accepted")).isGreaterThan(100);
+    assertThat(totals.get("sent/bulk_denial/not_listed")).isGreaterThan(100);
   }
 }

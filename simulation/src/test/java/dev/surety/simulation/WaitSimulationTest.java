@@ -1,9 +1,9 @@
 package dev.surety.simulation;
 
-import static dev.surety.simulation.cluster.SimulatedCluster.FIRST_ARCHIVE_SEED;
-import static dev.surety.simulation.cluster.SimulatedCluster.FIRST_BILLING_SEED;
-import static dev.surety.simulation.cluster.SimulatedCluster.FIRST_RERUN_SEED;
-import static dev.surety.simulation.cluster.SimulatedCluster.FIRST_WAIT_SEED;
+import static dev.surety.simulation.cluster.SeedRanges.FIRST_ARCHIVE_SEED;
+import static dev.surety.simulation.cluster.SeedRanges.FIRST_BILLING_SEED;
+import static dev.surety.simulation.cluster.SeedRanges.FIRST_RERUN_SEED;
+import static dev.surety.simulation.cluster.SeedRanges.FIRST_WAIT_SEED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.surety.simulation.cluster.SimulatedCluster;

@@ -234,7 +234,7 @@ final class NodeProcess implements Clock {
     Runnable write =
         () -> {
           if (historyNumber == cluster.archive.getHistoryNumber()) {
-            cluster.checker.checkRequest(call);
+            cluster.checker.obligations.checkRequest(call);
           }
           Consumer<Evidence> finish =
               addTimeout(
@@ -252,7 +252,7 @@ final class NodeProcess implements Clock {
         () -> {
           boolean permitted = call.tryStartPermit().getAsBoolean();
           if (permitted) {
-            cluster.checker.checkRate(call, timeline.getNowNs());
+            cluster.checker.rates.checkRate(call, timeline.getNowNs());
           }
           if (!permitted || getMonotonicNs() >= call.leaseEndNs() || cluster.drawFault(0.02)) {
             onEvidence.accept(
@@ -278,12 +278,12 @@ final class NodeProcess implements Clock {
 
   private void receiveReply(ProviderCall call, Evidence reply, Consumer<Evidence> onEvidence) {
     if (reply.getKind() == EvidenceKind.EVIDENCE_KIND_APPLIED) {
-      cluster.checker.recordWitness(call, this);
+      cluster.checker.obligations.recordWitness(call, this);
       if (cluster.drawFault(0.02)) {
         cluster.isolateNode(node); // The reply arrives without a quorum.
       }
     } else if (reply.getKind() == EvidenceKind.EVIDENCE_KIND_DECLINED) {
-      cluster.checker.recordDecline(call);
+      cluster.checker.obligations.recordDecline(call);
     }
     onEvidence.accept(reply);
   }

@@ -187,7 +187,7 @@ final class SimulatedClients {
         PartitionRequest.newBuilder().setStream(stream).setAppend(append),
         response -> {
           if (response.hasAppend() && !cluster.drawFault(0.1)) {
-            cluster.checker.checkAcknowledgement(stream, append, response.getAppend());
+            cluster.checker.responses.checkAcknowledgement(stream, append, response.getAppend());
             if (cluster.waits != null) {
               cluster.waits.startWaits(this, stream, append, response.getAppend().getOffsets(0));
             }
@@ -203,7 +203,7 @@ final class SimulatedClients {
 
   private void readStream() {
     String stream = timeline.drawItem(STREAMS);
-    long minEndOffset = cluster.checker.getAcknowledgedEndOffset(stream);
+    long minEndOffset = cluster.checker.responses.getAcknowledgedEndOffset(stream);
     ReadRequest.Builder read =
         ReadRequest.newBuilder()
             .setFromOffset(timeline.random.nextLong(minEndOffset + 2))
@@ -213,7 +213,7 @@ final class SimulatedClients {
         PartitionRequest.newBuilder().setStream(stream).setRead(read),
         response -> {
           if (response.hasRead()) {
-            cluster.checker.checkRead(stream, minEndOffset, response.getRead());
+            cluster.checker.responses.checkRead(stream, minEndOffset, response.getRead());
           } else if (response.getError().getCode() == ErrorCode.ERROR_CODE_TRIMMED) {
             cluster.checker.trims.checkRefusedRead(stream, read.getFromOffset());
           }
@@ -222,7 +222,8 @@ final class SimulatedClients {
 
   private void cancelObligation() {
     String stream = timeline.drawItem(STREAMS);
-    long offset = cluster.checker.getAcknowledgedEndOffset(stream) + timeline.random.nextInt(3);
+    long offset =
+        cluster.checker.responses.getAcknowledgedEndOffset(stream) + timeline.random.nextInt(3);
     sendRequest(
         PartitionRequest.newBuilder()
             .setStream(stream)

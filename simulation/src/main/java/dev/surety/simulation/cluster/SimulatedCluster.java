@@ -4,20 +4,14 @@ import dev.surety.core.leader.PartitionSettings;
 import dev.surety.core.leader.PartitionSettings.BackfillPace;
 import dev.surety.core.metadata.MetadataRules;
 import dev.surety.core.metadata.RegistrationPolicy;
-import dev.surety.core.record.RecordEvents;
-import dev.surety.core.record.WireNames;
 import dev.surety.core.schedule.IssuerLease;
 import dev.surety.core.state.Table;
-import dev.surety.protocol.Attempt;
-import dev.surety.protocol.Cause;
 import dev.surety.protocol.ClusterConfiguration;
 import dev.surety.protocol.ClusterMetadata;
 import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.MetadataCommand;
 import dev.surety.protocol.MetadataResponse;
 import dev.surety.protocol.ObligationId;
-import dev.surety.protocol.ObligationSettled;
-import dev.surety.protocol.Outcome;
 import dev.surety.protocol.ProviderDefinition;
 import dev.surety.worker.host.LoadedProcessor;
 import java.time.Duration;
@@ -25,7 +19,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,46 +27,6 @@ import org.jspecify.annotations.Nullable;
  * obligation has settled.
  */
 public final class SimulatedCluster {
-  /** Ten million seeds from here erase streams, and so do their sums with the seeds below. */
-  public static final long FIRST_ERASURE_SEED = 60_000_000;
-
-  /** Ten million seeds from here trim history, and so do their sums with the other first seeds. */
-  public static final long FIRST_RETENTION_SEED = 50_000_000;
-
-  /** From here, for 10,000,000 seeds of each range, clients wait and nodes trace. */
-  public static final long FIRST_WAIT_SEED = 40_000_000;
-
-  /** From here to {@link #FIRST_BILLING_SEED}, each seed has an archive, and loses every disk. */
-  public static final long FIRST_ARCHIVE_SEED = 800_000_000;
-
-  /** From here to {@link #FIRST_RERUN_SEED}, each seed restores copies and has racing records. */
-  public static final long FIRST_BILLING_SEED = 900_000_000;
-
-  /**
-   * From this seed on, runs also have imports, pauses, bulk cancellations, resubmits and reruns.
-   */
-  public static final long FIRST_RERUN_SEED = 1_000_000_000;
-
-  /** From this seed on, runs also roll back a processor and then remove it. */
-  public static final long FIRST_REMOVAL_SEED = 9_000_000_000L;
-
-  /**
-   * The seeds of each range above, and those from 0, send events between streams and have rollouts
-   * from this offset on.
-   */
-  public static final long SENT_EVENT_SEED_OFFSET = 70_000_000;
-
-  /**
-   * The million seeds from this offset have a repeatable provider. It counts from 0 and from each
-   * of the seeds above.
-   */
-  public static final long REPEATABLE_SEED_OFFSET = 22_000_000;
-
-  private static final long RANGE_SEED_COUNT = 100_000_000;
-
-  /** The second half of each 10,000,000 seeds has five nodes and replicas. */
-  public static final long FIVE_REPLICA_SEED_OFFSET = 5_000_000;
-
   private static final long EVIDENCE_TIMEOUT_MS = 120_000;
   private static final long SETTLE_TIMEOUT_MS = 3_600_000;
   private static final int WORKER_COUNT = 2;
@@ -105,6 +58,7 @@ public final class SimulatedCluster {
   final boolean rerunsEvents;
   final boolean erasesStreams;
   final boolean trimsHistory;
+  final boolean deniesListedWork;
 
   final @Nullable SimulatedWaits waits;
   int permitLeaseMs = IssuerLease.MIN_DURATION_MS;
@@ -126,36 +80,38 @@ public final class SimulatedCluster {
 
   private SimulatedCluster(long seed) {
     timeline = new Timeline(seed);
-    boolean isRepeatable =
-        seed % RANGE_SEED_COUNT / 1_000_000 * 1_000_000 == REPEATABLE_SEED_OFFSET;
-    Scenario drawn =
-        Scenario.draw(
-            timeline, seed % (2 * FIVE_REPLICA_SEED_OFFSET) < FIVE_REPLICA_SEED_OFFSET ? 3 : 5);
+    boolean isRepeatable = SeedRanges.isRepeatableSeed(seed);
+    Scenario drawn = Scenario.draw(timeline, SeedRanges.getReplicaCount(seed));
     scenario = isRepeatable ? drawn.withRepeatableProvider() : drawn;
     clockFaults = new ClockFaults(this);
     rebuilds = timeline.drawChance(0.3);
     // Not drawn, so that the other seeds, which include the regression seeds, keep their runs.
     replacesMachines = seed % 4 == 1;
-    rerunsEvents = seed >= FIRST_RERUN_SEED;
-    trimsHistory = SimulatedRetention.isRetentionSeed(seed);
-    erasesStreams = SimulatedErasures.isErasureSeed(seed) || (trimsHistory && seed % 13 > 10);
+    rerunsEvents = seed >= SeedRanges.FIRST_RERUN_SEED;
+    trimsHistory = SeedRanges.isRetentionSeed(seed);
+    erasesStreams = SeedRanges.isErasureSeed(seed) || (trimsHistory && seed % 13 > 10);
 
-    waits = SimulatedWaits.isWaitSeed(seed) ? new SimulatedWaits(this) : null;
-    removesProcessor = seed >= FIRST_REMOVAL_SEED;
+    waits = SeedRanges.isWaitSeed(seed) ? new SimulatedWaits(this) : null;
+    removesProcessor = seed >= SeedRanges.FIRST_REMOVAL_SEED;
     changesDeclarations = seed % 3 == 0;
-    boolean sendsEvents =
-        seed % RANGE_SEED_COUNT >= SENT_EVENT_SEED_OFFSET || (trimsHistory && seed % 13 < 4);
+    boolean sendsEvents = SeedRanges.isSentEventSeed(seed) || (trimsHistory && seed % 13 < 4);
+    deniesListedWork = SeedRanges.isBulkDenialSeed(seed);
     courier = sendsEvents ? new SimulatedCourier(this) : null;
     workerFaults = new SimulatedWorkerFaults(timeline, seed % 11 == 4);
     maxLaneCount =
         seed % 11 < 3 ? 4 + (int) (seed % 11) * 2 : PartitionSettings.DEFAULT_MAX_LANE_COUNT;
 
-    archive = new SimulatedArchive(this, seed >= FIRST_ARCHIVE_SEED && seed < FIRST_BILLING_SEED);
+    archive =
+        new SimulatedArchive(
+            this, seed >= SeedRanges.FIRST_ARCHIVE_SEED && seed < SeedRanges.FIRST_BILLING_SEED);
     runsBilling =
-        archive.isUsed ? seed % 5 == 2 : seed >= FIRST_BILLING_SEED && seed < FIRST_RERUN_SEED;
+        archive.isUsed
+            ? seed % 5 == 2
+            : seed >= SeedRanges.FIRST_BILLING_SEED && seed < SeedRanges.FIRST_RERUN_SEED;
     restoresCopies = !archive.isUsed && (runsBilling || seed % 5 == 2);
     checker =
-        new PromiseChecker(scenario, new TimeChecker(timeline), restoresCopies || archive.isUsed);
+        new PromiseChecker(
+            scenario, new TimeChecker(timeline), restoresCopies || archive.isUsed, waits != null);
     restoreCount = restoresCopies || archive.isUsed ? 1 + (int) (seed % 2) : 0;
     configuration =
         ClusterConfiguration.newBuilder()
@@ -329,7 +285,7 @@ public final class SimulatedCluster {
     for (long waitedMs = 0; !hasSettled(clients, finalChecker); waitedMs += 2_000) {
       clients.decideParkedStreams();
       List<Table> indexes = finalChecker.listNonEmptyIndexes();
-      var unrecorded = checker.listUnrecordedEffects();
+      var unrecorded = checker.obligations.listUnrecordedEffects();
       unrecordedSinceMs.keySet().retainAll(unrecorded);
       for (ObligationId id : unrecorded) {
         long sinceMs = unrecordedSinceMs.merge(id, waitedMs, Math::min);
@@ -341,7 +297,11 @@ public final class SimulatedCluster {
     }
     SimulatedClients.STREAMS.forEach(
         stream -> finalChecker.checkStream(stream, rebuilds || rerunsEvents));
-    var result = new Result(timeline.getStepCount(), finalChecker.checkReplicas(), countRecords());
+    var result =
+        new Result(
+            timeline.getStepCount(),
+            finalChecker.checkReplicas(),
+            RunStatistics.collectCounts(this));
     if (trimsHistory) {
       new SimulatedRetention(this, clients).checkFinalTrim();
     }
@@ -403,7 +363,7 @@ public final class SimulatedCluster {
     }
     return !clients.hasUnacknowledgedAppend()
         && restore.hasFinished()
-        && checker.listUnrecordedEffects().isEmpty()
+        && checker.obligations.listUnrecordedEffects().isEmpty()
         && finalChecker.listNonEmptyIndexes().isEmpty();
   }
 
@@ -485,53 +445,5 @@ public final class SimulatedCluster {
       NodeProcess process = node.getProcess();
       process.post(timeline.drawLatencyNs(), () -> process.offerConfiguration(configuration));
     }
-  }
-
-  private Map<String, Long> countRecords() {
-    Map<String, Long> counts = new TreeMap<>(checker.deploys.counts);
-    counts.putAll(checker.archive.counts);
-    counts.putAll(checker.erasures.counts);
-    counts.putAll(workerFaults.counts);
-    if (waits != null) {
-      counts.putAll(waits.counts);
-    }
-    counts.putAll(checker.sentEvents.counts);
-    for (String stream : SimulatedClients.STREAMS) {
-      for (var record : checker.getRecords(stream)) {
-        counts.merge(RecordEvents.getType(record), 1L, Long::sum);
-        if (record.getObligationRecorded().getRerun()) {
-          counts.merge("rerun/obligation", 1L, Long::sum);
-        }
-        if (record.getRecoveryCount() < configuration.getRecoveryCount()
-            && record.getObligationSettled().getHistory().getAttemptsList().stream()
-                .anyMatch(attempt -> !attempt.hasSender())) {
-          ObligationSettled settled = record.getObligationSettled();
-          String kind = WireNames.getName(settled.getOutcome().getKind());
-          counts.merge("restore/withheld/" + settled.getProcessorId() + "/" + kind, 1L, Long::sum);
-        }
-        if (record.getObligationSettled().getKeyReuseCount() > 0) {
-          String kind = WireNames.getName(record.getObligationSettled().getOutcome().getKind());
-          counts.merge("restore/copy/" + kind, 1L, Long::sum);
-        }
-        if (restoresCopies && record.hasOperatorAction()) {
-          counts.merge("restore/" + record.getOperatorAction().getAction(), 1L, Long::sum);
-        }
-        if (record.getRecoveryCount() > 1) {
-          counts.merge("restore/second", 1L, Long::sum);
-        }
-        if (record.getObligationSettled().getHistory().getAttemptsList().stream()
-            .anyMatch(Attempt::hasLostEpoch)) {
-          Cause cause = record.getObligationSettled().getOutcome().getCause();
-          counts.merge("archive/doubt/" + WireNames.getName(cause), 1L, Long::sum);
-        }
-        if (record.hasObligationSettled()) {
-          Outcome outcome = record.getObligationSettled().getOutcome();
-          String name =
-              WireNames.getName(outcome.getKind()) + "/" + WireNames.getName(outcome.getCause());
-          counts.merge(outcome.getLate() ? name + "/late" : name, 1L, Long::sum);
-        }
-      }
-    }
-    return counts;
   }
 }

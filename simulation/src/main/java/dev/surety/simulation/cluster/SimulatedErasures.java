@@ -17,17 +17,6 @@ final class SimulatedErasures {
     this.clients = clients;
   }
 
-  /**
-   * Each range of seeds has erasures from its seed 60,000,000 on, from 51,000,000 on beside trims,
-   * and from 90,000,000 on beside sent events.
-   */
-  static boolean isErasureSeed(long seed) {
-    long millions = seed % 100_000_000 / 1_000_000;
-    return millions / 10 == SimulatedCluster.FIRST_ERASURE_SEED / 10_000_000
-        || millions == 51
-        || millions >= 90;
-  }
-
   /** Each erasure is repeated from a random time until the faults end. */
   static void startErasures(SimulatedCluster cluster, SimulatedClients clients) {
     var operator = new SimulatedErasures(cluster, clients);

@@ -56,6 +56,10 @@ final class SimulatedLog {
     return process.equals(leader) && hasQuorum();
   }
 
+  boolean hasUncommittedEntry() {
+    return !uncommitted.isEmpty();
+  }
+
   long getCommitIndex() {
     return committed.size();
   }

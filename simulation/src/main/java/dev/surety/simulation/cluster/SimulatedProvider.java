@@ -107,7 +107,7 @@ final class SimulatedProvider {
     if (creates
         && !cluster.scenario.resolvable()
         && call.obligation().getIdempotencyKey().hashCode() % 100 == 0) {
-      cluster.checker.recordRejection(call); // Invalid work gets the same reply.
+      cluster.checker.obligations.recordRejection(call); // Invalid work gets the same reply.
       return EvidenceKind.EVIDENCE_KIND_REFUSED;
     }
     if (call.kind() == CallKind.CALL_KIND_PREPARE) {
@@ -127,7 +127,7 @@ final class SimulatedProvider {
       operation.state = EvidenceKind.EVIDENCE_KIND_ABSENT;
     }
     if (operation.state == EvidenceKind.EVIDENCE_KIND_ABORTED) {
-      cluster.checker.recordBarredKey(call);
+      cluster.checker.obligations.recordBarredKey(call);
     }
     if (!operation.answeredByProxy && isAnsweredByProxy(call)) {
       operation.answeredByProxy = true;
@@ -202,7 +202,7 @@ final class SimulatedProvider {
       return EvidenceKind.EVIDENCE_KIND_NOT_APPLIED;
     }
     if (!cluster.scenario.resolvable() && cluster.drawFault(0.02)) {
-      cluster.checker.recordRejection(call);
+      cluster.checker.obligations.recordRejection(call);
       return EvidenceKind.EVIDENCE_KIND_INVALID;
     }
     if (operation.barred) {
@@ -214,7 +214,7 @@ final class SimulatedProvider {
       return operation.errorCached ? EvidenceKind.EVIDENCE_KIND_UNKNOWN : operation.state;
     }
     if (contract.getAbort() && timeline.drawChance(0.02)) {
-      cluster.checker.recordRejection(call);
+      cluster.checker.obligations.recordRejection(call);
       return EvidenceKind.EVIDENCE_KIND_DECLINED_PENDING_ABORT;
     }
     operation.receivedAtMs = nowMs;
@@ -248,7 +248,7 @@ final class SimulatedProvider {
         && !cluster.scenario.resolvable()
         && cluster.scenario.faultDurationMs() < doubtTimeoutMs
         && cluster.drawFault(0.2)) {
-      cluster.checker.recordLongPending(call);
+      cluster.checker.obligations.recordLongPending(call);
       return timeline.drawNs(3 * doubtTimeoutMs);
     }
     return timeline.drawNs(5_000);
@@ -260,10 +260,10 @@ final class SimulatedProvider {
         operation.state != EvidenceKind.EVIDENCE_KIND_APPLIED || contract.getRepeatable();
     if (mayDecline && timeline.drawChance(0.05)) {
       operation.state = EvidenceKind.EVIDENCE_KIND_DECLINED;
-      cluster.checker.recordRejection(call);
+      cluster.checker.obligations.recordRejection(call);
     } else {
       operation.state = EvidenceKind.EVIDENCE_KIND_APPLIED;
-      cluster.checker.checkEffect(call);
+      cluster.checker.obligations.checkEffect(call);
     }
   }
 
@@ -313,7 +313,8 @@ final class SimulatedProvider {
       return true;
     }
     long ageMs = (timeline.getNowNs() - sendNs) / Timeline.NS_PER_MS;
-    return (ageMs >= contract.getRequestLifetimeMs() && !cluster.checker.abortsKnownJob(call))
+    return (ageMs >= contract.getRequestLifetimeMs()
+            && !cluster.checker.obligations.abortsKnownJob(call))
         || mayRetentionEnd(call, ageMs);
   }
 
@@ -355,7 +356,7 @@ final class SimulatedProvider {
     // Only the last chance of a proof, after a failed lookup, justifies ending pending work.
     return (operation.state != EvidenceKind.EVIDENCE_KIND_PENDING
             || failedLookupKeys.contains(call.obligation().getIdempotencyKey()))
-        && cluster.checker.getMaxAttemptAgeMs(call) >= contract.getKeyRetentionMs() / 2;
+        && cluster.checker.obligations.getMaxAttemptAgeMs(call) >= contract.getKeyRetentionMs() / 2;
   }
 
   private long getLookupRetentionMs(ProviderCall call) {
@@ -366,10 +367,10 @@ final class SimulatedProvider {
 
   private EvidenceKind handleAbort(ProviderCall call, Operation operation) {
     if (isAbortNeededForProof(call, operation)) {
-      cluster.checker.recordUnrequestedAbort(call);
+      cluster.checker.obligations.recordUnrequestedAbort(call);
     }
     if (isRetentionEndedByClocks(call) && operation.state != EvidenceKind.EVIDENCE_KIND_APPLIED) {
-      cluster.checker.recordUntraceableAbort(call);
+      cluster.checker.obligations.recordUntraceableAbort(call);
     }
     if (isForgotten(call, operation)) {
       operation.barred = true;

@@ -112,7 +112,7 @@ record SimulatedReruns(SimulatedCluster cluster, SimulatedClients clients) {
   /** The operator reports an effect that the provider shows, and otherwise gives up. */
   private void reviewUnknownOutcome(String stream, long offset) {
     OperatorRequest.Builder request = OperatorRequest.newBuilder().setOperator("root");
-    if (cluster.checker.hasEffect(new ObligationId(stream, offset))) {
+    if (cluster.checker.obligations.hasEffect(new ObligationId(stream, offset))) {
       request
           .getResolveBuilder()
           .setOffset(offset)

@@ -71,7 +71,7 @@ final class SimulatedRestore {
     }
     if (operator == null && !cluster.checker.restores.hasRunningSend()) {
       operator = next;
-      cluster.checker.clearEffectOrder();
+      cluster.checker.obligations.clearEffectOrder();
       cluster.resumeProviders();
     }
     if (operator != null) {

@@ -18,6 +18,7 @@ import dev.surety.protocol.PartitionRequest;
 import dev.surety.protocol.PendingTimer;
 import dev.surety.protocol.ResolveDoubt;
 import dev.surety.protocol.Selector;
+import dev.surety.protocol.StreamHash;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -45,7 +46,9 @@ record SimulatedRestoreOperator(SimulatedCluster cluster, SimulatedClients clien
     List<Long> undecided =
         listWithheld(stream).stream().filter(offset -> !isDenied(stream, offset)).toList();
     // A selection also covers what is withheld by the time that the request arrives.
-    if (cluster.sendsEvents()) {
+    if (cluster.deniesListedWork) {
+      denyListedWork(stream, undecided);
+    } else if (cluster.sendsEvents()) {
       // A resubmit in another stream can add to that at any time.
       undecided.forEach(offset -> reportFinding(stream, offset));
     } else if (!undecided.isEmpty()
@@ -60,6 +63,26 @@ record SimulatedRestoreOperator(SimulatedCluster cluster, SimulatedClients clien
     if (listWithheld(stream).stream().anyMatch(offset -> mayResubmit(stream, offset))) {
       sendPage(stream, createRequest(BulkAction.BULK_ACTION_RESUBMIT));
     }
+  }
+
+  /** Reports each exception, and then denies the rest in bulk, up to the time of the listing. */
+  private void denyListedWork(String stream, List<Long> undecided) {
+    List<Long> exceptions =
+        undecided.stream().filter(offset -> !isAbsent(getRecorded(stream, offset))).toList();
+    exceptions.forEach(offset -> reportFinding(stream, offset));
+    // The listing reads the committed state, which must have every entry with an earlier date.
+    SimulatedLog log = cluster.logs.get(StreamHash.getPartition(stream, Scenario.PARTITION_COUNT));
+    if (undecided.isEmpty() || !exceptions.isEmpty() || log.hasUncommittedEntry()) {
+      return;
+    }
+    // listed_at must not be ahead of the cluster's clock, whatever step follows.
+    long listedAtMs =
+        cluster.timeline.getWallMs()
+            - cluster.scenario.maxClockOffsetMs()
+            - TimeChecker.TOLERANCE_MS;
+    sendPage(
+        stream,
+        createRequest(BulkAction.BULK_ACTION_RESOLVE).setFinding(DENIAL).setListedAtMs(listedAtMs));
   }
 
   /** Whether each withheld obligation is resubmitted, or has a reason to stay denied. */
@@ -166,11 +189,19 @@ record SimulatedRestoreOperator(SimulatedCluster cluster, SimulatedClients clien
     clients.sendRequest(
         PartitionRequest.newBuilder().setStream(stream).setBulk(request),
         response -> {
+          if (request.hasListedAtMs()) {
+            response.getBulk().getItemsList().forEach(item -> countBulkDenial(item.getRefusal()));
+          }
           ByteString token = response.getBulk().getNextPageToken();
           if (!token.isEmpty()) {
             sendPage(stream, request.clone().setPageToken(token));
           }
         });
+  }
+
+  private void countBulkDenial(String refusal) {
+    String name = "sent/bulk_denial/" + (refusal.isEmpty() ? "accepted" : refusal);
+    cluster.checker.sentEvents.counts.merge(name, 1L, Long::sum);
   }
 
   private ObligationRecorded getRecorded(String stream, long offset) {

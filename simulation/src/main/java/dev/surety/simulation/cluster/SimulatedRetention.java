@@ -37,10 +37,6 @@ record SimulatedRetention(SimulatedCluster cluster, SimulatedClients clients) {
           Table.EMIT_COUNTS,
           Table.DUE_TRIMS);
 
-  static boolean isRetentionSeed(long seed) {
-    return seed % 100_000_000 / 10_000_000 == SimulatedCluster.FIRST_RETENTION_SEED / 10_000_000;
-  }
-
   /** They continue until the faults end. */
   void startChanges() {
     long durationMs = cluster.scenario.faultDurationMs();

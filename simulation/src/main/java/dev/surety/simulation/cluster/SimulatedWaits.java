@@ -37,11 +37,6 @@ final class SimulatedWaits implements SpanSink {
     this.cluster = cluster;
   }
 
-  /** Every range of seeds has a part with waits, kept timers and traces. */
-  static boolean isWaitSeed(long seed) {
-    return seed % 100_000_000 / 10_000_000 == SimulatedCluster.FIRST_WAIT_SEED / 10_000_000;
-  }
-
   @Override
   public void exportSpan(Span span) {
     counts.merge("wait/span", 1L, Long::sum);

@@ -10,7 +10,7 @@ import dev.surety.protocol.StreamRecord;
 /** Checks the cluster's dates and deadlines against the true time. */
 final class TimeChecker {
   /** No exchange can detect an offset below its round trip. */
-  private static final long TOLERANCE_MS = ClockExchange.REPLY_TIMEOUT_MS + 10;
+  static final long TOLERANCE_MS = ClockExchange.REPLY_TIMEOUT_MS + 10;
 
   private final Timeline timeline;
   private long majorityErrorMs;

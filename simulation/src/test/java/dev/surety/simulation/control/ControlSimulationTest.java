@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
+/** For a longer run, pass {@code -Dcontrol.seedCount=2000} to Maven. */
 class ControlSimulationTest {
   private static final int SEED_COUNT = Integer.getInteger("control.seedCount", 150);
 

@@ -2,6 +2,7 @@ package dev.surety.simulation.mutant;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.surety.simulation.cluster.SeedRanges;
 import dev.surety.simulation.cluster.SimulatedCluster;
 import dev.surety.simulation.consensus.ConsensusSimulation;
 import dev.surety.simulation.explore.Explorer;
@@ -45,19 +46,18 @@ public final class ViolationSearch {
 
   public static boolean simulateBillingSeeds(String violationPattern) {
     return searchSeeds(
-        index -> SimulatedCluster.runSeed(SimulatedCluster.FIRST_BILLING_SEED + index),
-        violationPattern);
+        index -> SimulatedCluster.runSeed(SeedRanges.FIRST_BILLING_SEED + index), violationPattern);
   }
 
   public static boolean simulateRepeatableSeeds(String violationPattern) {
     return searchSeeds(
-        index -> SimulatedCluster.runSeed(SimulatedCluster.REPEATABLE_SEED_OFFSET + index),
+        index -> SimulatedCluster.runSeed(SeedRanges.REPEATABLE_SEED_OFFSET + index),
         violationPattern);
   }
 
   public static boolean simulateRetentionSeeds(String violationPattern) {
     return searchSeeds(
-        index -> SimulatedCluster.runSeed(SimulatedCluster.FIRST_RETENTION_SEED + index),
+        index -> SimulatedCluster.runSeed(SeedRanges.FIRST_RETENTION_SEED + index),
         violationPattern);
   }
 
@@ -71,12 +71,11 @@ public final class ViolationSearch {
 
   public static boolean simulateArchiveSeeds(String violationPattern) {
     return searchSeeds(
-        index -> SimulatedCluster.runSeed(SimulatedCluster.FIRST_ARCHIVE_SEED + index),
-        violationPattern);
+        index -> SimulatedCluster.runSeed(SeedRanges.FIRST_ARCHIVE_SEED + index), violationPattern);
   }
 
   public static boolean simulateSentEvents(String violationPattern) {
-    long firstSeed = SimulatedCluster.FIRST_BILLING_SEED + SimulatedCluster.SENT_EVENT_SEED_OFFSET;
+    long firstSeed = SeedRanges.FIRST_BILLING_SEED + SeedRanges.SENT_EVENT_SEED_OFFSET;
     return searchSeeds(index -> SimulatedCluster.runSeed(firstSeed + index), violationPattern);
   }
 
@@ -85,10 +84,10 @@ public final class ViolationSearch {
     return searchSeeds(
         index ->
             SimulatedCluster.runSeed(
-                SimulatedCluster.FIRST_ERASURE_SEED
+                SeedRanges.FIRST_ERASURE_SEED
                     + (index % 2 == 0
-                        ? SimulatedCluster.FIRST_BILLING_SEED
-                        : SimulatedCluster.FIRST_ARCHIVE_SEED)
+                        ? SeedRanges.FIRST_BILLING_SEED
+                        : SeedRanges.FIRST_ARCHIVE_SEED)
                     + index / 2),
         violationPattern);
   }
