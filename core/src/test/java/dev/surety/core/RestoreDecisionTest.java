@@ -30,7 +30,9 @@ import dev.surety.protocol.RecordEvidence;
 import dev.surety.protocol.StreamRecord;
 import dev.surety.protocol.TimerChange;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -96,6 +98,44 @@ class RestoreDecisionTest extends RestoreTestBase {
     resumeProvider();
 
     assertThat(listCauses()).containsExactly(Cause.CAUSE_OUTCOME_UNKNOWN, Cause.CAUSE_NONE);
+  }
+
+  /** The first send times out. It arrives after the key of the lost decline has been pruned. */
+  @Test
+  void replayedDeclineDoesNotSettleACopyWithAnotherOpenAttempt() {
+    startHistory(KEYS_ONLY.toBuilder().setLookupLagMs(0).build());
+    withholdEvents("order1");
+    denyObligation(FIRST);
+    Deque<EvidenceKind> sendReplies =
+        new ArrayDeque<>(
+            List.of(EvidenceKind.EVIDENCE_KIND_UNKNOWN, EvidenceKind.EVIDENCE_KIND_DECLINED));
+    fixture.provider =
+        call ->
+            call.kind() == CallKind.CALL_KIND_SEND
+                ? sendReplies.removeFirst()
+                : sendReplies.isEmpty()
+                    ? EvidenceKind.EVIDENCE_KIND_APPLIED
+                    : EvidenceKind.EVIDENCE_KIND_DECLINED;
+
+    resubmitObligation(FIRST);
+    resumeProvider();
+    fixture.advanceTime(Duration.ofMinutes(5));
+
+    assertThat(sendReplies).isEmpty();
+    assertThat(listCauses()).containsExactly(Cause.CAUSE_OUTCOME_UNKNOWN, Cause.CAUSE_NONE);
+  }
+
+  @Test
+  void declineOfItsOnlyAttemptSettlesTheCopy() {
+    startHistory(KEYS_ONLY);
+    withholdEvents("order1");
+    denyObligation(FIRST);
+    fixture.provider = call -> EvidenceKind.EVIDENCE_KIND_DECLINED;
+
+    resubmitObligation(FIRST);
+    resumeProvider();
+
+    assertThat(listCauses()).containsExactly(Cause.CAUSE_OUTCOME_UNKNOWN, Cause.CAUSE_DECLINED);
   }
 
   /** Each send replays an error, and the decline can be that of the original's lost request. */

@@ -70,7 +70,11 @@ public final class SimulationMain {
       for (var replies : List.of(Explorer.Replies.ALL, Explorer.Replies.OF_COPY)) {
         var bounds = new Explorer.Bounds((int) first, second, restoreCount, replies);
         Explorer.listContracts().parallelStream()
-            .filter(contract -> replies == Explorer.Replies.ALL || contract.hasLookupLagMs())
+            .filter(
+                contract ->
+                    replies == Explorer.Replies.ALL
+                        || contract.hasLookupLagMs()
+                        || contract.hasKeyRetentionMs())
             .forEach(contract -> run.explore(contract, bounds));
       }
     }

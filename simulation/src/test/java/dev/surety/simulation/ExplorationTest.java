@@ -33,6 +33,19 @@ class ExplorationTest {
   }
 
   @Test
+  void findsNoViolationForARestoredCopyWithKeys() {
+    var bounds = new Explorer.Bounds(2, 2, 0, Explorer.Replies.OF_COPY);
+    Explorer.listContracts().stream()
+        .filter(contract -> contract.hasKeyRetentionMs() && !contract.hasLookupLagMs())
+        .filter(contract -> !contract.getPrepare())
+        .forEach(
+            contract ->
+                assertThat(new Explorer(contract, bounds).explore().violation())
+                    .as(contract.toString())
+                    .isNull());
+  }
+
+  @Test
   void findsNoViolationWithUnconfirmedAndDiscountedReplies() {
     var bounds = new Explorer.Bounds(2, 1, 0, Explorer.Replies.ALL);
     Explorer.listContracts().parallelStream()

@@ -69,6 +69,12 @@ class SimulationTest {
     assertThat(SimulatedCluster.runSeed(seed).counts()).isNotEmpty();
   }
 
+  /** A copy's send replays a lost decline, whose key is pruned before another send arrives. */
+  @Test
+  void reportsNoDeclineWhileAnAttemptOfACopyCanTakeEffect() {
+    assertThat(SimulatedCluster.runSeed(7307).counts()).isNotEmpty();
+  }
+
   @Test
   void justifiesAnAbortAfterTheKeyWindow() {
     assertThat(SimulatedCluster.runSeed(58465).counts()).isNotEmpty();

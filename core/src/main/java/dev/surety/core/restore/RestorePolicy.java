@@ -149,9 +149,17 @@ public record RestorePolicy(int lossyCount, long recoveredAtMs) {
    * Returns what {@code reply} proves about a copy that has kept its original's key. A decline that
    * a lookup finds can be that of a lost request, while the copy's request can still take effect.
    * Without keys, that holds for an abort too, and a late acceptance can be of an earlier attempt.
+   *
+   * <p>A send can replay that decline as well. The provider can then prune the key before another
+   * attempt of the copy arrives, so the decline closes only its own attempt.
    */
   public static Evidence discountDeclineOfCopy(
       OpenObligation copy, Contract contract, CallKind kind, Evidence reply) {
+    if (kind == CallKind.CALL_KIND_SEND
+        && reply.getKind() == EvidenceKind.EVIDENCE_KIND_DECLINED
+        && contract.hasKeyRetentionMs()) {
+      return reply.toBuilder().setAttemptOnly(true).build();
+    }
     boolean mayFindEarlierDecline =
         kind == CallKind.CALL_KIND_LOOKUP
             || (kind == CallKind.CALL_KIND_ABORT && !contract.hasKeyRetentionMs());

@@ -55,6 +55,9 @@ final class ObligationChecker {
     /** A lookup has reported a decline under its key. */
     boolean hasDeclinedLookup;
 
+    /** A node has received a decline in reply to one of its sends. */
+    boolean hasDeclinedSend;
+
     /** The process that received each proof of the effect. */
     final List<NodeProcess> witnesses = new ArrayList<>();
 
@@ -232,6 +235,7 @@ final class ObligationChecker {
 
   void recordDecline(ProviderCall call) {
     getTrackedByKey(call).hasDeclinedLookup |= call.kind() == CallKind.CALL_KIND_LOOKUP;
+    getTrackedByKey(call).hasDeclinedSend |= call.kind() == CallKind.CALL_KIND_SEND;
   }
 
   /** A restore may have forgotten who barred the key. */
@@ -371,6 +375,13 @@ final class ObligationChecker {
             && tracked.recorded.getKeyReuseCount() > 0
             && tracked.hasDeclinedLookup
             && !tracked.isKnownJob;
+    // A send can replay that decline too, and the key can be pruned before an open attempt arrives.
+    hasAmbiguousDecline |=
+        tracked.recorded.getKeyReuseCount() > 0
+            && tracked.hasDeclinedSend
+            && !tracked.isKnownJob
+            && settled.getHistory().getAttemptsList().stream().anyMatch(Attempt::getOpen)
+            && settled.getHistory().getAttemptCount() > 1;
     // Without keys, the decline of a retried copy can be that of an earlier attempt.
     if (!contract.hasKeyRetentionMs()
         && tracked.recorded.getKeyReuseCount() > 0

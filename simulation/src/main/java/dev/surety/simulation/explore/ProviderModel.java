@@ -160,10 +160,7 @@ final class ProviderModel {
       steps.accept(label, answered);
       return;
     }
-    EvidenceKind kindForCopy =
-        RestorePolicy.discountDeclineOfCopy(open, contract, request.kind(), reply).getKind();
-    Evidence received =
-        replies == Replies.OF_COPY ? createEvidence(request, kindForCopy).build() : reply;
+    Evidence received = replies == Replies.OF_COPY ? discountForCopy(open, request, reply) : reply;
     for (Evidence evidence :
         Observations.listResults(
             fixed, observed -> ReplyRules.interpretReply(open, contract, received, observed))) {
@@ -173,6 +170,14 @@ final class ProviderModel {
     }
   }
 
+  private Evidence discountForCopy(OpenObligation copy, Request request, Evidence reply) {
+    Evidence discounted =
+        RestorePolicy.discountDeclineOfCopy(copy, contract, request.kind(), reply);
+    return createEvidence(request, discounted.getKind())
+        .setAttemptOnly(discounted.getAttemptOnly())
+        .build();
+  }
+
   private void listSendReplies(Remote remote, BiConsumer<EvidenceKind, Remote> answer) {
     answer.accept(EvidenceKind.EVIDENCE_KIND_THROTTLED, remote);
     answer.accept(EvidenceKind.EVIDENCE_KIND_INVALID, remote);
@@ -180,6 +185,10 @@ final class ProviderModel {
     if (remote.key() == KeyRecord.ABORTED || (deduplicates && remote.key() != KeyRecord.NONE)) {
       answer.accept(toEvidenceKind(remote.key()), remote);
       return;
+    }
+    if (replies == Replies.OF_COPY) {
+      // The provider replays the decline of a lost request, and then prunes its key.
+      answer.accept(EvidenceKind.EVIDENCE_KIND_DECLINED, remote);
     }
     answer.accept(
         EvidenceKind.EVIDENCE_KIND_DECLINED,

@@ -104,6 +104,20 @@ class RestoreMutantTest extends MutantTest {
             "&& false",
             Detector.runTest("core.RestoreDecisionTest#declineOfALostRequestDoesNotSettleTheCopy")),
         new Mutant(
+            "REPLAYED_DECLINE_SETTLES_A_RETRIED_COPY",
+            POLICY,
+            "setAttemptOnly(true)",
+            "setAttemptOnly(false)",
+            Detector.runTest(
+                "core.RestoreDecisionTest#replayedDeclineDoesNotSettleACopyWithAnotherOpenAttempt")),
+        new Mutant(
+            "REPLAYED_DECLINE_PRECEDES_AN_EFFECT_OF_THE_COPY",
+            POLICY,
+            "setAttemptOnly(true)",
+            "setAttemptOnly(false)",
+            Detector.runTest(
+                "simulation.ExplorationTest#findsNoViolationForARestoredCopyWithKeys")),
+        new Mutant(
             "EARLIER_DECLINE_SETTLES_A_RETRIED_COPY",
             POLICY,
             "copy.getHistory().getAttemptCount() == 1",
