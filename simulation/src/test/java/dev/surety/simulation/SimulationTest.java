@@ -76,6 +76,11 @@ class SimulationTest {
   }
 
   @Test
+  void justifiesAnAbortAfterAFailedLookupAndTheLateSendOfAPausedNode() {
+    assertThat(SimulatedCluster.runSeed(19080).counts()).isNotEmpty();
+  }
+
+  @Test
   void justifiesAnAbortAfterTheKeyWindow() {
     assertThat(SimulatedCluster.runSeed(58465).counts()).isNotEmpty();
   }

@@ -231,6 +231,7 @@ final class NodeProcess implements Clock {
 
   /** Checks the send lease and then writes the request, with a possible pause in between. */
   private void startCall(ProviderCall call, Consumer<Evidence> onEvidence) {
+    long startNs = timeline.getNowNs();
     Runnable write =
         () -> {
           if (historyNumber == cluster.archive.getHistoryNumber()) {
@@ -245,7 +246,9 @@ final class NodeProcess implements Clock {
               .endpoints
               .getEndpoint(call.provider())
               .receiveRequest(
-                  call, reply -> post(timeline.drawLatencyNs(), () -> finish.accept(reply)));
+                  call,
+                  startNs,
+                  reply -> post(timeline.drawLatencyNs(), () -> finish.accept(reply)));
         };
     post(
         timeline.drawLatencyNs(),

@@ -35,8 +35,8 @@ final class SimulatedProvider {
   private final Map<String, Operation> operations = new HashMap<>();
   private final Set<String> handles = new HashSet<>();
 
-  /** The keys whose last send or lookup was a lookup that may not have shown the node anything. */
-  private final Set<String> failedLookupKeys = new HashSet<>();
+  /** By key, the time of a lookup that may have shown the node nothing, if no send began since. */
+  private final Map<String, Long> failedLookupTimesNs = new HashMap<>();
 
   private final Map<String, Long> lastSendTimesNs = new HashMap<>();
   private long outageEndNs;
@@ -51,12 +51,15 @@ final class SimulatedProvider {
     outageEndNs = timeline.getNowNs() + durationNs;
   }
 
-  void receiveRequest(ProviderCall call, Consumer<Evidence> onReply) {
+  /**
+   * @param startNs when the node began the call, which a pause can put long before the write
+   */
+  void receiveRequest(ProviderCall call, long startNs, Consumer<Evidence> onReply) {
     String key = call.obligation().getIdempotencyKey();
     if (call.kind() == CallKind.CALL_KIND_LOOKUP) {
-      failedLookupKeys.add(key);
+      failedLookupTimesNs.put(key, timeline.getNowNs());
     } else if (call.kind() == CallKind.CALL_KIND_SEND) {
-      failedLookupKeys.remove(key);
+      failedLookupTimesNs.computeIfPresent(key, (_, timeNs) -> timeNs > startNs ? timeNs : null);
       lastSendTimesNs.put(key, timeline.getNowNs());
     }
     double ambiguity = cluster.scenario.ambiguityProbability();
@@ -145,7 +148,7 @@ final class SimulatedProvider {
       return EvidenceKind.EVIDENCE_KIND_PENDING;
     }
     if (kind == EvidenceKind.EVIDENCE_KIND_PENDING && isFaultless) {
-      failedLookupKeys.remove(call.obligation().getIdempotencyKey());
+      failedLookupTimesNs.remove(call.obligation().getIdempotencyKey());
     }
     return kind;
   }
@@ -355,7 +358,7 @@ final class SimulatedProvider {
     }
     // Only the last chance of a proof, after a failed lookup, justifies ending pending work.
     return (operation.state != EvidenceKind.EVIDENCE_KIND_PENDING
-            || failedLookupKeys.contains(call.obligation().getIdempotencyKey()))
+            || failedLookupTimesNs.containsKey(call.obligation().getIdempotencyKey()))
         && cluster.checker.obligations.getMaxAttemptAgeMs(call) >= contract.getKeyRetentionMs() / 2;
   }
 
