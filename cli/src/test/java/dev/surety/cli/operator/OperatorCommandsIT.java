@@ -225,7 +225,8 @@ class OperatorCommandsIT {
   void setsARetentionOnlyAfterAConfirmation() throws Exception {
     writeFile("note.json", "{\"id\":\"1\",\"type\":\"noted\"}");
     runCommand("append short-1 note.json");
-    assertUsageError("streams retention 1s --prefix short-", "cannot be undone");
+    assertUsageError(
+        "streams retention 1s --prefix short-", "cannot be undone", "confirm with --yes");
     assertUsageError("streams retention 1d --deduplication 1h --yes", "must not be shorter");
     assertUsageError("streams retention 0s --yes", "at least 1s");
     assertThat(runCommand("streams retention --json")).contains("\"rules\":[]");
@@ -238,7 +239,10 @@ class OperatorCommandsIT {
     assertThat(runCommand("read short-1")).isEmpty();
     assertFailure("read short-1 --json", "starts at offset 1");
     runCommand("streams retention off --prefix short-kept-");
-    assertUsageError("streams retention --remove --prefix short-kept-", "older than 1 second");
+    assertUsageError(
+        "streams retention --remove --prefix short-kept-",
+        "older than 1 second",
+        "confirm with --yes");
     assertThat(runCommand("streams retention --remove --prefix short-")).doesNotContain("2d");
   }
 
@@ -378,9 +382,9 @@ class OperatorCommandsIT {
     assertThat(result.exitCode).isEqualTo(1);
   }
 
-  private void assertUsageError(String arguments, String expectedError) throws Exception {
+  private void assertUsageError(String arguments, String... expectedTexts) throws Exception {
     Result result = runCommand(arguments, "/dev/null");
-    assertThat(result.errors).contains(expectedError).hasLineCount(2);
+    assertThat(result.errors).contains(expectedTexts).hasLineCount(2);
     assertThat(result.exitCode).isEqualTo(2);
   }
 

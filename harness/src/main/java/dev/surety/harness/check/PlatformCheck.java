@@ -46,7 +46,7 @@ public final class PlatformCheck {
   /** Returns whether the example has caused this event, so that no client has sent it. */
   static boolean isDerivedEvent(String stream, JsonNode event) {
     return isPlatformStream(stream)
-        && event.path("source").asText().startsWith("surety")
+        && event.path("source").asText().startsWith("surety.")
         && DERIVED_TYPES.contains(event.path("type").asText());
   }
 

@@ -7,7 +7,10 @@ import dev.surety.harness.cluster.ClusterClient;
 import dev.surety.harness.cluster.Waits;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 
 /** Reads one stream through the API, page by page, until it has settled, and checks each record. */
@@ -34,6 +37,7 @@ final class StreamCheck {
   private final OffsetRange skippedRange;
   private final OutcomeCheck outcomes;
   private final Map<String, ProcessorCheck> processors = new HashMap<>();
+  private final Set<List<String>> derivedEventIds = new HashSet<>();
   private long nextOffset;
   private long latestSendMicros;
 
@@ -51,6 +55,9 @@ final class StreamCheck {
               // No mock sees an event between streams. PlatformCheck verifies their sum.
               if (!obligation.provider.equals(dev.surety.protocol.SentEvents.PROVIDER_NAME)) {
                 context.effects().addObligation(streamIndex, obligation, predecessor);
+              } else if (obligation.outcome != Outcome.FULFILLED) {
+                report(
+                    Kind.UNJUSTIFIED_FAILURE, obligation.offset, "a sent event is not fulfilled");
               }
             });
   }
@@ -120,6 +127,9 @@ final class StreamCheck {
     nextOffset = Math.max(nextOffset, offset) + 1;
     JsonNode event = record.path("event");
     if (PlatformCheck.isDerivedEvent(stream, event)) {
+      if (!derivedEventIds.add(List.of(event.path("source").asText(), event.path("id").asText()))) {
+        report(Kind.DUPLICATE_EVENT, offset, event.toString());
+      }
       return;
     }
     String type = event.path("type").asText();
@@ -147,10 +157,11 @@ final class StreamCheck {
     obligation.inExpiryScope =
         context.options().expiryScope().contains(stream, obligation.provider, recordedAtMs);
     outcomes.addObligation(data.path("obligation_id").asText(), obligation);
-    if (PlatformCheck.isPlatformStream(stream)) {
+    String processorId = data.path("processor").asText();
+    if (PlatformCheck.isPlatformStream(stream) && processorId.startsWith("platform-")) {
       return; // PlatformCheck verifies the payloads.
     }
-    ProcessorCheck processor = processors.get(data.path("processor").asText());
+    ProcessorCheck processor = processors.get(processorId);
     if (processor == null) {
       report(Kind.UNEXPECTED_OBLIGATION, offset, "its processor has had no event: " + data);
     } else {

@@ -188,7 +188,7 @@ final class RecordedRun implements Checker.Providers {
         .formatted(index, index + 1);
   }
 
-  private void addRecord(long timeMs, String id, String type, String data) {
+  void addRecord(long timeMs, String id, String type, String data) {
     ObjectNode record = JSON.createObjectNode();
     record.put("offset", records.size()).put("committed_at", formatTime(timeMs));
     try {

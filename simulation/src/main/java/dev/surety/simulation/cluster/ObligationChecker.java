@@ -9,6 +9,7 @@ import dev.surety.core.state.PartitionState;
 import dev.surety.core.state.StreamKeys;
 import dev.surety.protocol.Attempt;
 import dev.surety.protocol.CallKind;
+import dev.surety.protocol.AttemptHistory;
 import dev.surety.protocol.Cause;
 import dev.surety.protocol.CommandBatch;
 import dev.surety.protocol.Contract;
@@ -392,7 +393,7 @@ final class ObligationChecker {
     }
     return (contract.hasKeyRetentionMs() && !hasAmbiguousDecline)
         || (contract.getRepeatable()
-            && !(tracked.rejected && settled.getHistory().getAttemptCount() > 1))
+            && !(tracked.rejected && hasOpenEarlierAttempt(settled.getHistory())))
         || contract.getAbort()
         || Contracts.canProveAbsenceByLookup(contract);
   }
@@ -407,5 +408,10 @@ final class ObligationChecker {
       throw new AssertionError("obligation is not recorded: " + id);
     }
     return tracked;
+  }
+
+  private static boolean hasOpenEarlierAttempt(AttemptHistory history) {
+    return history.getAttemptsList().stream()
+        .anyMatch(attempt -> attempt.getOpen() && attempt.getNumber() < history.getAttemptCount());
   }
 }
