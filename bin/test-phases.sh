@@ -1,7 +1,7 @@
 # The phases of bin/test, which sets core_count and SURETY_SEED.
 
 # Each list starts with its longest phases. Every Maven module with unit tests is a phase.
-slow_phases=(processes repro mutants package "${sdks[@]/#/sdk-}" console console-firefox lint vendor-sdks audit deployment format)
+slow_phases=(processes audit repro mutants package "${sdks[@]/#/sdk-}" console console-firefox lint vendor-sdks deployment format)
 unit_phases=(node simulation raft core)
 for pom in "$repository_root"/*/pom.xml; do
   module=$(basename "${pom%/*}")
@@ -136,20 +136,37 @@ test_package() {
     installation/surety-*/examples/billing/src/main/java/com/example/*.java
 }
 
-# Takes the language. Its build writes among the sources, which other phases are reading.
-test_sdk() {
+# Takes languages, and sets SURETY_HOME to a copy of the distribution that has their SDKs.
+# An SDK's build writes among the sources, which other phases are reading.
+build_sdks() {
+  local language
   copy_sources
   export SURETY_HOME=$work_directory/surety
   cp -Rp cli/target/surety "$SURETY_HOME"
-  "$work_directory/sources/sdks/$1/build" "$SURETY_HOME/sdks/$1"
+  for language; do
+    "$work_directory/sources/sdks/$language/build" "$SURETY_HOME/sdks/$language"
+  done
+}
+
+# Takes the language.
+test_sdk() {
+  build_sdks "$1"
   "$work_directory/sources/sdks/$1/test"
+}
+
+run_audit() {
+  build_sdks python typescript
+  PATH=$(sdks/python/install-tools):$PATH
+  local options=(--distribution "$SURETY_HOME" --seed "$SURETY_SEED" --port 11500 --self-test)
+  audit/run.py ledger --duration 45 "${options[@]}"
+  audit/run.py lifecycle --sdks python,typescript,java "${options[@]}"
 }
 
 check_format() {
   local status=0
   npm run check || status=1
-  black --check --quiet --diff --line-length 120 repro || status=1
-  flake8 repro || status=1
+  black --check --quiet --diff --line-length 120 audit repro || status=1
+  flake8 audit repro || status=1
   run_maven --offline spotless:check --fail-at-end || status=1
   return "$status"
 }
@@ -180,7 +197,8 @@ execute_phase() {
     repro) repro/run.py --listed --port 10000 --jobs "$((core_count > 48 ? 5 : core_count / 12 + 1))" ;;
     console) npm run test:console ;;
     console-firefox) npm run test:console:firefox ;;
-    vendor-sdks | audit) npm run "test:$1" ;;
+    vendor-sdks) npm run test:vendor-sdks ;;
+    audit) run_audit ;;
     deployment) test_deployment ;;
     package) test_package ;;
     sdk-*) test_sdk "${1#sdk-}" ;;

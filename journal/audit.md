@@ -1,6 +1,6 @@
 # The audit
 
-The harness and its checker were written together with the system, so they can share its blind spots. [`audit/`](../audit/README.md) is a
+The harness and its checker were written together with the system, so they can share its blind spots. [The TypeScript recorder](experiments/audit/recorder/README.md) is a
 second recorder, two processors, six providers and a checker, written from the documents by seven models that wrote none of the system. They
 made runs 1 to 4, 5 to 7, 8 to 10, 11, 12, 13, and 14 to 16. The second and third reviewed and extended the earlier work, and the last four changed no check. Runs 1 to 11 were on separate machines, and runs 12 to 24 on one.
 Runs 17 to 19 repeat 14 to 16 with the driver and the checker unchanged, but an author of the system started and read them.
@@ -89,7 +89,7 @@ The seeds select only those faults. The workload has no seed, and differs in eac
 **Can these runs fail?** With the log's `fdatasync` removed, one power loss on all nodes lost committed entries: two nodes exited with
 "A new entry has index 7, but partition-5 has applied 214" or the like, and the cluster did not come back. With followers that alter a target's
 name in one of 1,000 installed values, a run of 30 s passed every other check, and one reread with a node stopped reported 11 streams.
-`audit/test/` feeds the checker each kind of violation.
+Its `test/` feeds the checker each kind of violation.
 
 ## Promises that the runs check
 

@@ -3,7 +3,7 @@
  * Run it in the output directory of the scenario `clocks`. Exits with 1 if a violation has no such evidence.
  */
 import { readFileSync } from 'node:fs';
-import { checkHistory, countBy } from '../../../audit/src/check.ts';
+import { checkHistory, countBy } from './recorder/src/check.ts';
 import {
   type ClientEntry,
   groupBy,
@@ -13,7 +13,7 @@ import {
   readLog,
   SETTLED_TYPE,
   type StreamRecord,
-} from '../../../audit/src/history.ts';
+} from './recorder/src/history.ts';
 
 const PARTITION_COUNT = 12;
 /** How long libfaketime can keep an offset after its replacement. */

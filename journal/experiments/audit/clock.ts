@@ -2,7 +2,7 @@
 import { randomUUID } from 'node:crypto';
 import { appendFileSync, renameSync, writeFileSync } from 'node:fs';
 import { resolve } from 'node:path';
-import { getStreamPath, type Page } from '../../../audit/src/client.ts';
+import { getStreamPath, type Page } from './recorder/src/client.ts';
 import { createClient } from './cluster-api.ts';
 import { logMessage, waitUntil } from './commands.ts';
 import { NODE_URLS, NODES } from './layout.ts';

@@ -1,7 +1,7 @@
 /** The driver's own requests to the nodes. No partition affects them, because they come from the router. */
 import { appendFileSync, readFileSync } from 'node:fs';
 import { setTimeout as sleep } from 'node:timers/promises';
-import { Client } from '../../../audit/src/client.ts';
+import { Client } from './recorder/src/client.ts';
 import { logMessage, waitUntil } from './commands.ts';
 import { NODE_URLS } from './layout.ts';
 

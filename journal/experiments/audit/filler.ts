@@ -1,7 +1,7 @@
 /** Appends to streams that the checker does not read. Arguments: TYPE DATA_BYTES EVENTS_PER_SECOND SECONDS. */
 import { randomBytes, randomUUID } from 'node:crypto';
 import { setTimeout as sleep } from 'node:timers/promises';
-import { getStreamPath } from '../../../audit/src/client.ts';
+import { getStreamPath } from './recorder/src/client.ts';
 import { createClient } from './cluster-api.ts';
 import { logMessage } from './commands.ts';
 import { NODE_URLS } from './layout.ts';

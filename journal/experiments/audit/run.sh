@@ -18,11 +18,11 @@ cp -a "$2" "$3/current"
 cp "$driver_directory/delay_relay.py" "$3"
 cd "$3"
 
-"$JAVA_HOME/bin/javac" -cp 'previous/lib/*' -d classes "$repository"/audit/processors/*.java
+"$JAVA_HOME/bin/javac" -cp 'previous/lib/*' -d classes "$driver_directory"/recorder/processors/*.java
 "$JAVA_HOME/bin/jar" cf processors.jar -C classes .
 "$repository/node_modules/.bin/esbuild" --bundle --platform=node --format=esm --log-level=error \
   --outdir=. --out-extension:.js=.mjs \
-  "audit=$repository/audit/src/main.ts" "driver=$driver_directory/main.ts" "filler=$driver_directory/filler.ts" \
+  "audit=$driver_directory/recorder/src/main.ts" "driver=$driver_directory/main.ts" "filler=$driver_directory/filler.ts" \
   "classify-expiries=$driver_directory/classify-expiries.ts"
 (umask 077 && current/bin/surety tokens generate >token)
 
