@@ -12,6 +12,8 @@ from recording.providers import PROVIDERS as LEDGER_PROVIDERS
 WORK_PROVIDERS = {name: settings for name, settings in LEDGER_PROVIDERS.items() if name != "limited"}
 PROVIDERS = {
     **WORK_PROVIDERS,
+    # An overdue doubt under the policy "wait" lasts for the doubt_timeout.
+    "keyed_wait": {**WORK_PROVIDERS["keyed_wait"], "doubt_timeout": "10s"},
     "repeatable": {"contract": {"repeatable": True, "request_lifetime": "3s"}},
     "journal": {"contract": {"key_retention": "24h"}},
 }
