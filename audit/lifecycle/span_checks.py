@@ -22,13 +22,23 @@ def get_span_id(traceparent):
 
 
 class SpanChecks(History):
+    def precedes_upgrade(self, step_id):
+        """Tracing needs feature version 3."""
+        event = self.events.get(step_id.split("/")[0])
+        return event and any(event["t0"] < entry["t0"] for entry in self.requests["upgraded"])
+
     def check_spans(self):
-        spans = {span["id"]: span for span in self.requests["span"]}
+        old_traces = {
+            report["traceparent"][3:35] for report in self.reports.values() if self.precedes_upgrade(report["id"])
+        }
+        old_traces |= {span["trace"] for span in self.requests["span"] if self.precedes_upgrade(span.get(EVENT_ID, ""))}
+        new_spans = [span for span in self.requests["span"] if span["trace"] not in old_traces]
+        spans = {span["id"]: span for span in new_spans}
         contexts = {}
         for entry in self.requests["append"]:
             for event_id in entry["ids"]:
                 contexts.setdefault(event_id, set()).add(get_span_id(entry["traceparent"]))
-        for span in self.requests["span"]:
+        for span in new_spans:
             self.expect(
                 "shared_span_id", all(span[name] == spans[span["id"]][name] for name in ("name", "trace", STREAM)), span
             )
@@ -46,7 +56,7 @@ class SpanChecks(History):
                     if key in self.reports_by_key and (obligation := spans.get(span["parent"])):
                         expected = get_span_id(self.reports_by_key[key]["traceparent"])
                         self.expect("wrong_call_span", obligation["parent"] == expected, obligation, call)
-        for report in self.list_reports("step"):
+        for report in (report for report in self.list_reports("step") if not self.precedes_upgrade(report["id"])):
             parent = self.reports.get(("step", self.steps.get(report["id"], {}).get("parent")), report)
             self.expect("lost_trace", report["traceparent"][:35] == parent["traceparent"][:35], parent, report)
             if (span := spans.get(get_span_id(report["traceparent"]))) and get_operation(span) == "process":
