@@ -100,6 +100,38 @@ class OverloadTest {
     assertThat(replies).noneMatch(Reply::refused);
   }
 
+  /** On starved cores, the backlog takes a minute, and leaders change meanwhile. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesNoAppendOfABurstLateInASlowDeploy(boolean changesLeader) {
+    fixture.partition.removeWorker(fixture);
+    offerAppends(100, 100, () -> {});
+    fixture.partition.addWorker(fixture);
+    offerAppends(150, 10, () -> grantPermits(20));
+    if (changesLeader) {
+      fixture.resumeCommits();
+      fixture.changeLeader();
+    }
+    offerAppends(50, 10, () -> grantPermits(20));
+
+    offerAppends(1, 10_000, () -> grantPermits(20));
+    offerAppends(50, 10, () -> grantPermits(20));
+    runCommits(2);
+
+    assertThat(countFulfilled()).as("outcomes of the backlog").isBetween(4000L, 6000L);
+    assertThat(replies).hasSize(eventCount).noneMatch(Reply::refused);
+  }
+
+  @Test
+  void keepsTheQueueShortOnceTheBacklogOfADeployHasDrained() {
+    replaceWorker();
+    offerAppends(300, 400, () -> {});
+    replies.clear();
+    offerAppends(50, 400, () -> {});
+
+    assertThat(replies).anyMatch(Reply::refused).allMatch(reply -> reply.latencyMs() <= 1500);
+  }
+
   @Test
   void refusesNoAppendWhileTheBacklogOfAnOutageDrainsSlowly() {
     offerAppends(100, 120, () -> grantPermits(0));

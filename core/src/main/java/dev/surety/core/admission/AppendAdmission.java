@@ -64,9 +64,9 @@ public final class AppendAdmission {
     }
   }
 
-  /** Notes that a worker has connected or left, which is a deploy or has the same effect. */
-  public void recordWorkerChange() {
-    lag.recordWorkerChange();
+  /** Notes when a worker last connected or left, which is a deploy or has the same effect. */
+  public void recordWorkerChange(long timeMs) {
+    lag.recordWorkerChange(timeMs);
   }
 
   public void recordOutcome(String stream, OpenObligation obligation) {

@@ -47,10 +47,13 @@ final class ProcessingLag {
   /** A deploy is catching up while one of this many outcomes is for an event before its end. */
   private static final int OUTCOMES_PER_DEPLOY_OUTCOME = 4;
 
+  /** It has caught up after this long without such an interval. A slow log has empty ones. */
+  private static final long CATCH_UP_GAP_NS = TimeUnit.SECONDS.toNanos(5);
+
   /** Obligations follow their appends, so one interval's ratio of them is far off. */
   private static final double FAN_OUT_DECAY = 0.875;
 
-  /** How long new workers may take to catch up, after a worker has connected or left. */
+  /** The events until this long after a worker has connected or left belong to the deploy. */
   private static final long DEPLOY_MS = 10_000;
 
   /**
@@ -62,6 +65,10 @@ final class ProcessingLag {
   private final LeaderContext context;
   private long lateMs = MIN_LATE_MS;
   private long deployEndMs;
+
+  /** A deploy lasts until then, because its events were still getting their outcomes. */
+  private long catchUpEndNs = Long.MIN_VALUE;
+
   private int calmIntervalCount = CALM_INTERVAL_COUNT;
 
   /** The open obligations that an outage or a deploy explains. Up to these, no lag counts. */
@@ -83,13 +90,14 @@ final class ProcessingLag {
     this.context = context;
   }
 
-  void recordWorkerChange() {
-    deployEndMs = context.getWallMs() + DEPLOY_MS;
+  void recordWorkerChange(long timeMs) {
+    deployEndMs = timeMs + DEPLOY_MS;
   }
 
   boolean isDeploying() {
     long remainingMs = deployEndMs - context.getWallMs();
-    return remainingMs > 0 && remainingMs <= DEPLOY_MS; // The clock can step back.
+    return (remainingMs > 0 && remainingMs <= DEPLOY_MS) // The clock can step back.
+        || context.getMonotonicNs() < catchUpEndNs;
   }
 
   /** The shortest commit measures a round of the log. Longer ones include stalls and queues. */
@@ -153,9 +161,12 @@ final class ProcessingLag {
   private void updateTolerance(double lateness, long openCount) {
     boolean wasCalm = calmIntervalCount >= CALM_INTERVAL_COUNT;
     boolean isCatchingUp = OUTCOMES_PER_DEPLOY_OUTCOME * deployOutcomeCount > outcomeCount;
+    if (isCatchingUp) {
+      catchUpEndNs = context.getMonotonicNs() + CATCH_UP_GAP_NS;
+    }
     if (isCatchingUp || (wasCalm && lateness == MAX_LATENESS)) {
       toleratedOpenCount = BACKLOG_GROWTH_FACTOR * openCount;
-    } else if (wasCalm) {
+    } else if (wasCalm && context.getMonotonicNs() >= catchUpEndNs) {
       toleratedOpenCount = 0;
     }
     calmIntervalCount =

@@ -60,6 +60,7 @@ public final class Partition {
   private StateMachine machine;
   private DeferredEntries deferred;
   private @Nullable PartitionLeader leader;
+  private long workerChangeMs;
   private ClusterConfiguration offeredConfiguration = ClusterConfiguration.getDefaultInstance();
   private boolean configuring;
   private long nextFlushNs;
@@ -195,6 +196,7 @@ public final class Partition {
             ports,
             settings);
     var started = new PartitionLeader(context, log, outbox);
+    started.appends.recordWorkerChange(workerChangeMs);
     workers.forEach(
         (worker, draining) -> {
           started.dispatcher.addWorker(worker);
@@ -238,9 +240,11 @@ public final class Partition {
   }
 
   public void addWorker(WorkerLink worker) {
-    if (workers.putIfAbsent(worker, false) == null && leader != null) {
-      leader.appends.recordWorkerChange();
-      leader.dispatcher.addWorker(worker);
+    if (workers.putIfAbsent(worker, false) == null) {
+      recordWorkerChange();
+      if (leader != null) {
+        leader.dispatcher.addWorker(worker);
+      }
     }
   }
 
@@ -255,9 +259,17 @@ public final class Partition {
   /** Reassigns the deliveries of a worker whose connection is closed or silent. */
   public void removeWorker(WorkerLink worker) {
     workers.remove(worker);
+    recordWorkerChange();
     if (leader != null) {
-      leader.appends.recordWorkerChange();
       leader.dispatcher.removeWorker(worker);
+    }
+  }
+
+  /** A follower records it too, because a deploy can outlast its leader. */
+  private void recordWorkerChange() {
+    workerChangeMs = ports.clock().getWallMs();
+    if (leader != null) {
+      leader.appends.recordWorkerChange(workerChangeMs);
     }
   }
 
