@@ -41,10 +41,7 @@ public final class ClientBuilder {
   }
 
   public ClientBuilder token(String value) {
-    String checked = value.strip();
-    if (!checked.matches("[!-~]+")) {
-      throw new IllegalArgumentException("token: expected printable ASCII without spaces");
-    }
+    String checked = TokenFile.requireToken(value);
     return token(() -> checked);
   }
 
@@ -54,14 +51,9 @@ public final class ClientBuilder {
     return this;
   }
 
-  /** Reads the first line of {@code file} that is not blank, now. */
+  /** Reads the first line of {@code file} that is not blank, now and then up to once a second. */
   public ClientBuilder tokenFile(Path file) {
-    try {
-      String content = Files.readString(file).replace("\uFEFF", "").strip();
-      return token(content.lines().findFirst().orElse(""));
-    } catch (IOException e) {
-      throw new IllegalArgumentException("token file: cannot read " + file + ": " + e, e);
-    }
+    return token(new TokenFile(file));
   }
 
   /** Trusts the authorities in a PEM file instead of the JDK's. */

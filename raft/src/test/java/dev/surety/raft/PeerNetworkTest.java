@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -203,6 +204,53 @@ class PeerNetworkTest {
         "is not connected: ");
     waitForRefusal(startTransport(createClientOptions("plain")), "server", "is not connected: ");
     assertThat(server.isReachable("foreign") || server.isReachable("plain")).isFalse();
+  }
+
+  @Test
+  void usesReplacedTlsFilesWithoutARestart() throws Exception {
+    PeerTls tls = createCertificate("old");
+    PeerTls renewed = createCertificate("renewed");
+    startTransport(createServerOptions().withTls(tls));
+    PeerTransport client = startTransport(createClientOptions("client").withTls(renewed));
+    waitForRefusal(client, "server", "is not connected: ");
+
+    Files.write(tls.certificateFile(), Files.readAllBytes(renewed.certificateFile()));
+    Files.write(tls.keyFile(), Files.readAllBytes(renewed.keyFile()));
+
+    waitUntil("the client is connected", () -> client.isReachable("server"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"key", "authority", "truncated certificate"})
+  void loadsNoTlsFilesThatDoNotFitEachOther(String wrongFile) throws Exception {
+    PeerTls old = createCertificate("old");
+    PeerTls renewed = createCertificate("renewed");
+    Path authority = Files.copy(old.authorityFile(), directory.resolve("ca.pem"));
+    var tls = new PeerTls(old.certificateFile(), old.keyFile(), authority);
+    var loadCount = new AtomicInteger();
+    var reloader = new TlsReloader<>(tls, "the test", loadCount::incrementAndGet);
+    Map<Path, byte[]> contents =
+        Map.of(
+            tls.certificateFile(),
+            Files.readAllBytes(renewed.certificateFile()),
+            tls.keyFile(),
+            Files.readAllBytes(renewed.keyFile()),
+            authority,
+            Files.readAllBytes(renewed.authorityFile()));
+    switch (wrongFile) {
+      case "key" -> Files.write(tls.keyFile(), contents.get(tls.keyFile()));
+      case "authority" -> Files.write(authority, contents.get(authority));
+      default -> Files.writeString(tls.certificateFile(), "-----BEGIN CERTIFICATE-----\n");
+    }
+
+    reloader.checkFiles();
+    assertThat(loadCount).hasValue(1);
+
+    for (Map.Entry<Path, byte[]> entry : contents.entrySet()) {
+      Files.write(entry.getKey(), entry.getValue());
+    }
+    reloader.checkFiles();
+    assertThat(reloader.get()).isEqualTo(2);
   }
 
   @Test

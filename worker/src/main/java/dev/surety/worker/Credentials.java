@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 /** The token with which a worker authenticates itself, and the certificates that it trusts. */
 final class Credentials {
   private final Path tokenFile;
-  private final List<X509Certificate> trustedCertificates;
+  private final @Nullable Path caFile;
+  private List<X509Certificate> trustedCertificates;
   private @Nullable TlsContext tlsContext;
 
   /**
@@ -24,6 +25,7 @@ final class Credentials {
    */
   Credentials(Path tokenFile, @Nullable Path caFile) throws IOException {
     this.tokenFile = tokenFile;
+    this.caFile = caFile;
     readToken();
     trustedCertificates = caFile == null ? List.of() : readCertificates(caFile);
   }
@@ -32,12 +34,21 @@ final class Credentials {
     return "https".equals(url.getScheme());
   }
 
-  /** Reads the token file each time, so that a rotated token needs no restart. */
+  /** Reads both files each time, so that a new token or authority needs no restart. */
   NodeSocket openSocket(URI url) throws IOException {
     return NodeSocket.open(url, readToken(), usesTls(url) ? getTlsContext() : null);
   }
 
   private synchronized TlsContext getTlsContext() throws IOException {
+    try {
+      List<X509Certificate> current = caFile == null ? List.of() : readCertificates(caFile);
+      if (!current.equals(trustedCertificates)) {
+        trustedCertificates = current;
+        tlsContext = null;
+      }
+    } catch (IOException e) {
+      // The file is being replaced, or was deleted after the start. The last content stays in use.
+    }
     if (tlsContext == null) {
       tlsContext = new TlsContext(trustedCertificates);
     }

@@ -4,6 +4,9 @@ import dev.surety.node.ProcessLimits;
 import dev.surety.node.auth.TokenFile;
 import dev.surety.node.server.ApiServer;
 import dev.surety.protocol.ResourceBudget;
+import dev.surety.raft.PeerTls;
+import dev.surety.raft.TlsReloader;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +20,13 @@ import org.jspecify.annotations.Nullable;
 public record ApiOptions(
     String host, int port, TokenFile tokenFile, @Nullable Tls tls, Capacity capacity) {
   /** PEM files: a certificate chain, its unencrypted private key, and its authority. */
-  public record Tls(Path certificateFile, Path keyFile, Path authorityFile) {}
+  public record Tls(Path certificateFile, Path keyFile, Path authorityFile) {
+    public <T> TlsReloader<T> createReloader(String purpose, TlsReloader.Loader<T> loader)
+        throws IOException {
+      return new TlsReloader<>(
+          new PeerTls(certificateFile, keyFile, authorityFile), purpose, loader);
+    }
+  }
 
   /**
    * What one node holds for its clients.

@@ -123,7 +123,9 @@ public final class ApiServer implements AutoCloseable {
           new InetSocketAddress(options.host(), options.port()),
           tls == null
               ? null
-              : HttpPort.createTlsContext(vertx, tls.certificateFile(), tls.keyFile()),
+              : tls.createReloader(
+                  "the API",
+                  () -> HttpPort.createTlsContext(vertx, tls.certificateFile(), tls.keyFile())),
           router);
     } catch (IOException e) {
       throw new IOException(

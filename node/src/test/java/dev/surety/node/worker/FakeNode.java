@@ -68,7 +68,7 @@ final class FakeNode implements WorkerRegistry, AutoCloseable {
           new HttpPort(
               List.of(vertx.getOrCreateContext()),
               new InetSocketAddress(InetAddress.getLoopbackAddress(), requestedPort),
-              tls,
+              tls == null ? null : () -> tls,
               (connection, request) -> {
                 int status = refusalStatus;
                 if (status > 0) {

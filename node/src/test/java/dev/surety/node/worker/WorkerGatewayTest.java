@@ -302,6 +302,25 @@ class WorkerGatewayTest {
   }
 
   @Test
+  void trustsAReplacedAuthorityWithoutARestart() throws Exception {
+    ApiOptions.Tls tls = TestCertificate.createFiles(directory);
+    Path caFile =
+        TestCertificate.createFiles(Files.createDirectory(directory.resolve("old")))
+            .authorityFile();
+    var secure =
+        startNode("node-2", HttpPort.createTlsContext(vertx, tls.certificateFile(), tls.keyFile()));
+    Worker worker =
+        startWorker(
+            FakeNode.TOKEN, "https://localhost:" + secure.port, "--ca-file", caFile.toString());
+    assertThat(secure.calls.poll(1, TimeUnit.SECONDS)).isNull();
+
+    Files.write(caFile, Files.readAllBytes(tls.authorityFile()));
+
+    WorkerLink link = secure.takeCall(FakeNode.Added.class).worker();
+    assertThat(link.getHello().getWorkerId()).isEqualTo(worker.getId());
+  }
+
+  @Test
   void connectsToANodeWithAP521Key() throws Exception {
     ApiOptions.Tls tls = TestCertificate.createFiles(directory, "secp521r1");
     var secure =

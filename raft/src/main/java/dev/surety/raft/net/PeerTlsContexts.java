@@ -1,6 +1,7 @@
 package dev.surety.raft.net;
 
 import dev.surety.raft.PeerTls;
+import dev.surety.raft.TlsReloader;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -23,29 +24,37 @@ final class PeerTlsContexts {
 
   private record Contexts(SslContext server, SslContext client) {}
 
-  private final Contexts fallback;
-  private volatile Contexts current;
+  private record Providers(Contexts preferred, Contexts fallback) {}
+
+  private final TlsReloader<Providers> providers;
+  private volatile boolean usesFallback;
 
   PeerTlsContexts(PeerTls tls) throws IOException {
+    providers = new TlsReloader<>(tls, "the peer port", () -> loadProviders(tls));
+  }
+
+  private static Providers loadProviders(PeerTls tls) throws IOException {
     try {
-      fallback = createContexts(tls, SslProvider.JDK);
-      current =
+      Contexts fallback = createContexts(tls, SslProvider.JDK);
+      return new Providers(
           hasP521Key(tls.certificateFile()) || hasP521Key(tls.authorityFile())
               ? fallback
-              : createContexts(tls, SslContext.defaultServerProvider());
+              : createContexts(tls, SslContext.defaultServerProvider()),
+          fallback);
     } catch (IllegalArgumentException e) {
       throw new IOException("cannot load the peer TLS files: " + e.getMessage(), e);
     }
   }
 
   SslContext getContext(boolean isServer) {
+    Contexts current = usesFallback ? providers.get().fallback() : providers.get().preferred();
     return isServer ? current.server() : current.client();
   }
 
   /** A dialed peer sends this alert if it can sign with none of the offered algorithms. */
   void handleDialFailure(String reason) {
     if (reason.contains("ALERT_HANDSHAKE_FAILURE") || reason.contains("ALERT_INTERNAL_ERROR")) {
-      current = fallback;
+      usesFallback = true;
     }
   }
 

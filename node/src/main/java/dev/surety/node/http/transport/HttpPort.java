@@ -29,6 +29,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import javax.net.ssl.X509KeyManager;
 import org.jspecify.annotations.Nullable;
 
@@ -56,7 +57,7 @@ public final class HttpPort implements AutoCloseable {
   public HttpPort(
       List<Context> eventLoops,
       InetSocketAddress address,
-      @Nullable SslContext tls,
+      @Nullable Supplier<SslContext> tls,
       RequestHandler handler)
       throws IOException {
     Transport transport = ((VertxInternal) eventLoops.getFirst().owner()).transport();
@@ -117,14 +118,14 @@ public final class HttpPort implements AutoCloseable {
   }
 
   private ChannelInitializer<SocketChannel> createInitializer(
-      List<Context> eventLoops, @Nullable SslContext tls, RequestHandler handler) {
+      List<Context> eventLoops, @Nullable Supplier<SslContext> tls, RequestHandler handler) {
     return new ChannelInitializer<>() {
       @Override
       protected void initChannel(SocketChannel channel) {
         channels.add(channel);
         channel.closeFuture().addListener(_ -> channels.remove(channel));
         if (tls != null) {
-          channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+          channel.pipeline().addLast(tls.get().newHandler(channel.alloc()));
         }
         int loopIndex = Math.floorMod(acceptedCount.getAndIncrement(), eventLoops.size());
         EventLoop eventLoop = ((ContextInternal) eventLoops.get(loopIndex)).nettyEventLoop();
