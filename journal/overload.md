@@ -91,3 +91,28 @@ Its report did not give their causes. `deploy-production --streams 20000 --clust
 These are single runs, and the second had more CPU time than the first, so it does not show the gain. `OverloadTest` does, in virtual time.
 The first cause was a defect: the rule of 0.3.0 refused at once when a command had waited 2 s, although the admission queue lets an append wait for 5 s. Appends now wait there, and are refused at once only from 5 s.
 **The cost:** a log that stalls for good gives its first 429 3 s later. The other causes remain. With five JVMs on two cores, leaders change, and an append of the last run took 35 s, which no bounded queue can hide.
+
+### A deploy lasts until its backlog has drained
+With 40,000 streams on the two cores, 1,416 of a run's 1,444 429s came while the log's queue was under 2 s old. The catch-up took 43 s, but the longer wait ended 10 s after the last worker connected,
+and a new leader knew of no deploy. Now every replica records when a worker connected or left, and the deploy lasts while a quarter of the outcomes are for its events, and 5 s more.
+
+Old and new ran alternately after the first row, with a load average of 40 to 120 from other work on all cores:
+
+| Build | Resume p99, s | 429: its share | 429: the log's delay | 503 and timeouts |
+|---|---|---|---|---|
+| Before | 75.2 | 425 of either kind | | 8,400 |
+| Before | 42.6 | 1,416 | 28 | 873 |
+| After | 33.0 | 0 | 14 | 161 |
+| Before | 43.3 | 0 | 0 | 50 |
+| After | 66.3 | 170 | 81 | 5,949 |
+
+The noise exceeds the difference, so only `OverloadTest.refusesNoAppendOfABurstLateInASlowDeploy` shows the gain. The nodes' logs of the second run show the 503s' cause: leaders changed throughout.
+**The cost:** an overload that begins in a deploy has the 5 s queue until the deploy's events have their outcomes.
+
+What remains is a [known issue](../docs/known-issues.md): an append that waits 5 s is refused. Three remedies were considered, and none was built.
+
+| Option | Against |
+|---|---|
+| Wait longer | Clients time out at 10 s, and then do not know whether the event is stored |
+| Appends pass the queued commits | They cannot pass a command without a stream, and an archive or a retention rule keeps submitting those |
+| Deliver nothing while the log's queue is long | Three entries of 2,048 commands are already in flight, which is most of a partition's backlog in these runs. Smaller entries need another controller |

@@ -3,6 +3,7 @@ package dev.surety.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import com.sun.net.httpserver.HttpServer;
 import dev.surety.cli.operator.StandardOutput;
 import java.io.ByteArrayOutputStream;
@@ -16,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
@@ -236,6 +238,33 @@ class CommandFailureTest {
     assertThat(runOnNode(createOutput(), "append s " + file)).isOne();
     assertThat(errors.toString()).contains("line 2503", "line 8 ");
     assertThat(requestCount).hasValue(0);
+  }
+
+  /** The default limit of nginx is 1 MiB. */
+  @Test
+  void appendsInSmallerBatchesBehindAProxyWithABodyLimit() throws IOException {
+    List<String> storedIds = new CopyOnWriteArrayList<>();
+    node.createContext(
+        "/v1/streams/s/events",
+        exchange -> {
+          byte[] body = exchange.getRequestBody().readAllBytes();
+          if (body.length > 1 << 20) {
+            exchange.sendResponseHeaders(413, -1);
+          } else {
+            List<String> ids = new ObjectMapper().readTree(body).findValuesAsText("id");
+            storedIds.addAll(ids);
+            exchange.sendResponseHeaders(200, 0);
+            exchange.getResponseBody().write(("{\"offsets\":" + ids + "}").getBytes(UTF_8));
+          }
+          exchange.close();
+        });
+    List<String> ids = IntStream.range(0, 15).mapToObj(Integer::toString).toList();
+    String event = "{\"id\":\"%s\",\"type\":\"t\",\"data\":\"" + "x".repeat(600_000) + "\"}";
+    Path file =
+        Files.write(directory.resolve("events.jsonl"), ids.stream().map(event::formatted).toList());
+
+    assertThat(runOnNode(createOutput(), "append s " + file)).as("%s", errors).isZero();
+    assertThat(storedIds).isEqualTo(ids);
   }
 
   @Test

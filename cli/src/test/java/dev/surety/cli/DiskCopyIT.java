@@ -19,7 +19,6 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -136,7 +135,7 @@ class DiskCopyIT {
 
     assertThat(runCommand("obligations", "resolve", "--all", "--expired", "--listed-at=2020-01-01"))
         .contains("not_listed", "Applied: 0. Refused: 2");
-    String listedAt = "--listed-at=" + Instant.now();
+    String listedAt = "--listed-at=" + runCommand("cluster", "time").strip();
     runCommand("obligations", "resolve", "--stream", "sent", "--fulfilled", listedAt);
     assertThat(runCommand("obligations", "resolve", "--all", "--expired", listedAt, "--dry-run"))
         .contains("unsent", "Would apply: 1");

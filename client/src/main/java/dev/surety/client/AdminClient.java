@@ -190,7 +190,8 @@ public final class AdminClient {
    * Records {@code finding} for each selected obligation that a recovery has withheld, and that has
    * no finding since. A denial must hold for the work under any key, and for the key itself.
    *
-   * @param listedAt when the listing that you checked began. What was withheld later is refused
+   * @param listedAt {@link #getTime} before the listing that you checked. What was withheld later
+   *     is refused
    */
   public BulkResult resolveWithheld(
       Selection selection,
@@ -392,6 +393,16 @@ public final class AdminClient {
 
   public JsonNode getCluster() {
     return transport.fetchJson(Request.create("GET", "cluster"));
+  }
+
+  /** Returns the cluster's time, which dates its records. It needs a node that is ready. */
+  public Instant getTime() {
+    return transport
+        .fetchResponse(Request.createHealthCheck(), System.nanoTime())
+        .headers()
+        .firstValue("surety-time")
+        .map(timeMs -> Instant.ofEpochMilli(Long.parseLong(timeMs)))
+        .orElseThrow(() -> new SuretyException(0, "The response has no Surety-Time", false, null));
   }
 
   /** Whether the cluster has had a restore or a forced recovery. Any token may ask. */

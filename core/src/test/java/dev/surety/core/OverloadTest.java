@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** More appends than a partition commits, in virtual time. An entry takes 100 ms to commit. */
 class OverloadTest {
@@ -180,6 +181,28 @@ class OverloadTest {
     runCommits(10);
 
     assertThat(replies).hasSize(eventCount).noneMatch(Reply::refused);
+  }
+
+  /** Each round of the log takes 2 s, and the commits of the backlog need several. */
+  @Test
+  @ExpectedToFail(
+      value = "Appends wait behind the commits, and for at most 5 s",
+      withExceptions = AssertionError.class)
+  void refusesNoAppendOfADeployWhoseCommitsDelayTheLog() {
+    fixture.partition.removeWorker(fixture);
+    for (int index = 0; index < 30_000; index++) {
+      fixture.append("s" + index, createEvent("1", "t"));
+    }
+    fixture.commitsStalled = true;
+    fixture.partition.addWorker(fixture);
+
+    for (int round = 0; round < 10; round++) {
+      submitAppend("live");
+      fixture.advanceTime(Duration.ofSeconds(2));
+      fixture.applyStalledCommits();
+    }
+
+    assertThat(replies).noneMatch(Reply::refused);
   }
 
   /** Three entries are in flight, and the appends of the next 2 s are in the log's queue. */

@@ -4,6 +4,7 @@ import static dev.surety.cli.operator.Output.createColumn;
 import static dev.surety.cli.operator.Output.createCountColumn;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import dev.surety.cli.operator.Output.Column;
 import dev.surety.client.AdminClient;
 import dev.surety.harness.cluster.UpCommand;
@@ -79,6 +80,15 @@ public final class ClusterCommand {
         (client, output) -> {
           JsonNode cluster = client.getAdmin().getCluster();
           output.printResult(cluster, () -> printStatus(output, cluster));
+        });
+  }
+
+  @Command(name = "time", description = "Print the cluster's time, which dates its records.")
+  void printTime(@Mixin Connection connection) throws IOException {
+    connection.runQuery(
+        (client, output) -> {
+          String time = client.getAdmin().getTime().toString();
+          output.printResult(TextNode.valueOf(time), () -> output.printLine(time));
         });
   }
 

@@ -15,7 +15,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.concurrent.Callable;
@@ -27,7 +26,11 @@ import picocli.CommandLine.Parameters;
 
 /** Checks a whole file of events, and then appends it in batches. */
 abstract class EventFileCommand implements Callable<Integer> {
-  private record Batch(List<NewEvent> events, IntSummaryStatistics lines) {}
+  private record Batch(List<NewEvent> events, List<Integer> lines) {
+    Batch slice(int fromIndex, int toIndex) {
+      return new Batch(events.subList(fromIndex, toIndex), lines.subList(fromIndex, toIndex));
+    }
+  }
 
   private static final int BATCH_EVENT_COUNT = 2000;
   private static final int BATCH_BYTES = 2 << 20;
@@ -108,7 +111,7 @@ abstract class EventFileCommand implements Callable<Integer> {
         CompletableFuture<List<Long>> result = sendBatch(client, stream, batch.events);
         // The next batch is read meanwhile, but not sent: it must not be stored if this one fails.
         next = readBatch(file);
-        waitForBatch(name, batch, result);
+        waitForBatch(client, name, batch, result);
         progress.reportProgress("Appended " + offsets.getCount() + " of " + eventCount + " events");
       }
     }
@@ -145,7 +148,7 @@ abstract class EventFileCommand implements Callable<Integer> {
   }
 
   private static Batch readBatch(EventFile file) throws IOException {
-    var batch = new Batch(new ArrayList<>(), new IntSummaryStatistics());
+    var batch = new Batch(new ArrayList<>(), new ArrayList<>());
     long byteCount = 0;
     while (batch.events.size() < BATCH_EVENT_COUNT && byteCount < BATCH_BYTES) {
       EventFile.Entry entry = file.readEntry();
@@ -153,13 +156,14 @@ abstract class EventFileCommand implements Callable<Integer> {
         break;
       }
       batch.events.add(entry.toEvent());
-      batch.lines.accept(entry.line);
+      batch.lines.add(entry.line);
       byteCount += entry.json.length;
     }
     return batch;
   }
 
-  private void waitForBatch(String name, Batch batch, CompletableFuture<List<Long>> result)
+  private void waitForBatch(
+      SuretyClient client, String name, Batch batch, CompletableFuture<List<Long>> result)
       throws IOException {
     try {
       result.join().forEach(offsets::accept);
@@ -167,13 +171,20 @@ abstract class EventFileCommand implements Callable<Integer> {
       if (!(e.getCause() instanceof SuretyException failure)) {
         throw e;
       }
+      int count = batch.events.size();
+      if (failure.getStatus() == 413 && count > 1) { // A proxy can have a lower limit than a node.
+        for (Batch half : List.of(batch.slice(0, count / 2), batch.slice(count / 2, count))) {
+          waitForBatch(client, name, half, sendBatch(client, stream, half.events));
+        }
+        return;
+      }
       throw new IOException(
           neutralizeText(
               "%s, lines %d to %d: %s. Events stored before these: %d. Running the command again stores nothing twice"
                   .formatted(
                       name,
-                      batch.lines.getMin(),
-                      batch.lines.getMax(),
+                      batch.lines.getFirst(),
+                      batch.lines.getLast(),
                       Connection.describeFailure(failure),
                       offsets.getCount())),
           e);

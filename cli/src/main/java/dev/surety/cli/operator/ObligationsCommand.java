@@ -233,7 +233,7 @@ public final class ObligationsCommand {
               paramLabel = "TIME",
               converter = TimeConverter.class,
               description =
-                  "With a selection: when you listed the work that you checked. What was withheld later is refused.")
+                  "With a selection: `surety cluster time` from before you listed the work. What was withheld later is refused.")
           @Nullable Instant listedAt)
       throws IOException {
     if (decision.hasSelection() != (listedAt != null)) {

@@ -18,6 +18,7 @@ import dev.surety.protocol.PartitionResponse;
 import java.net.Socket;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Collections;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -46,6 +47,21 @@ class OperatorCommandTest extends NodeTestBase {
     var reply = api.send("POST", path, BodyPublishers.noBody(), "surety-deadline", "1");
 
     assertThat(reply.problem(503).get("field").asText()).isEqualTo("surety-deadline");
+  }
+
+  /** Such a time comes from a clock that is ahead, and would cover work that nobody has seen. */
+  @Test
+  void refusesABulkFindingWhoseListingIsInTheFuture() throws Exception {
+    try (SuretyClient client =
+        SuretyClient.builder("http://127.0.0.1:" + api.port()).token(TestNode.TOKEN).build()) {
+      Instant now = client.getAdmin().getTime();
+      String path = "/v1/recovery/resolve?listed_at=";
+      String body = "{\"outcome\":\"expired\"}";
+
+      assertThat(api.post(path + now.plusSeconds(600), body).problem(400).get("detail").asText())
+          .contains("listed_at", "surety cluster time");
+      assertThat(api.post(path + now, body).json().has("items")).isTrue();
+    }
   }
 
   @Test

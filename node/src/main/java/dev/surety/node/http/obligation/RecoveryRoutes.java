@@ -106,6 +106,13 @@ public final class RecoveryRoutes {
             400, "listed_at: is required. Give the time at which you listed the withheld work");
       }
       request.setListedAtMs(QueryParameters.parseTimeMs(exchange, "listed_at", 0));
+      // A node's clock may differ a little from that of the node which gave the time.
+      if (request.getListedAtMs() > api.backend().clock().getTimeRange().latestMs() + 1000) {
+        throw new ApiException(
+            400,
+            "listed_at: is in the cluster's future. Take it from `surety cluster time`, and list"
+                + " the withheld work again");
+      }
     }
     String query = request.toString();
     request
