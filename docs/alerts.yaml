@@ -183,4 +183,4 @@ groups:
         expr: surety_node_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}
         annotations:
-          summary: "The {{ $labels.certificate }} certificate of {{ $labels.instance }} expires within 30 days. Renew it and restart the node."
+          summary: "The {{ $labels.certificate }} certificate of {{ $labels.instance }} expires within 30 days. Renew it. The node needs no restart."
