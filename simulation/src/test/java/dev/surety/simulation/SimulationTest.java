@@ -116,6 +116,12 @@ class SimulationTest {
     assertThat(SimulatedCluster.runSeed(seed).counts()).isNotEmpty();
   }
 
+  /** A rerun of feature version 2, a rollback, and a retry that reproduces the state. */
+  @Test
+  void justifiesAParkAfterARetryTookOverARebuildFromBeforeTheUpgrade() {
+    assertThat(SimulatedCluster.runSeed(975200019).counts()).containsKey("deploy/state_rebuilt");
+  }
+
   @Test
   void repeatsASeedExactly() {
     for (long seed = 0; seed < 10; seed++) {

@@ -82,6 +82,9 @@ final class RebuildChecker {
   /** A rebuild was requested or begun under feature version 3. */
   private boolean hasDeclaredRebuild;
 
+  /** A retry has taken over a rebuild of feature version 2, which recorded no build to compare. */
+  private boolean isTakenOver;
+
   RebuildChecker(Predicate<LedgerBuild> isUpgradeBuild, Consumer<String> onCase) {
     this.isUpgradeBuild = isUpgradeBuild;
     this.onCase = onCase;
@@ -142,6 +145,7 @@ final class RebuildChecker {
           rebuilder == null
               && cursor >= rebuildEndOffset
               && loss == null
+              && !isTakenOver
               && stateVersion == build.definition().getStateVersion();
       if (!build.equals(rebuilder)) {
         previousEntries = isComparable ? Map.copyOf(entries) : null;
@@ -205,6 +209,8 @@ final class RebuildChecker {
       hasEarlierLoss = false;
       onCase.accept("deploy/skip_rebuild");
     } else if (Failures.decidesRebuild(reason)) {
+      isTakenOver |=
+          reason == FailureReason.FAILURE_REASON_UNFINISHED_REBUILD && !hasDeclaredRebuild;
       requestRebuild(failure.getProcessorVersion(), predatesUpgrade);
       permittedBuild =
           reason == FailureReason.FAILURE_REASON_UNFINISHED_REBUILD ? failedBuild : permittedBuild;
@@ -277,5 +283,6 @@ final class RebuildChecker {
     rebuilder = null;
     previousEntries = null;
     isRerun = false;
+    isTakenOver = false;
   }
 }
