@@ -32,6 +32,12 @@ class ArchiveSimulationTest {
     assertThat(SimulatedCluster.runSeed(800_000_162).counts()).isNotEmpty();
   }
 
+  /** One lane has eleven jobs, each of which waits for 343 s before an abort can report its end. */
+  @Test
+  void settlesALaneOfManyKeylessJobs() {
+    assertThat(SimulatedCluster.runSeed(800_002_823).counts()).isNotEmpty();
+  }
+
   /** Lookups multiply the states, so bin/simulate explores most contracts that have one. */
   @Test
   void explorationFindsNoViolationAcrossARestore() {

@@ -292,7 +292,10 @@ public final class SimulatedCluster {
         PromiseChecker.require(
             waitedMs - sinceMs < EVIDENCE_TIMEOUT_MS, "evidence was dropped", id);
       }
-      PromiseChecker.require(waitedMs < SETTLE_TIMEOUT_MS, "work never settled in", indexes);
+      // Each keyless job blocks its lane for most of the retention, and a lane can have many.
+      boolean awaitsJob = timeline.getWallMs() < endpoints.getKeylessJobsEndMs();
+      PromiseChecker.require(
+          waitedMs < SETTLE_TIMEOUT_MS || awaitsJob, "work never settled in", indexes);
       timeline.runFor(2_000);
     }
     SimulatedClients.STREAMS.forEach(
