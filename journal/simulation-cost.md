@@ -1,0 +1,65 @@
+# The cost of the simulation, and the long runs of 0.4.0
+
+The release needs 100,000 seeds of the first range and of the archive range. Batches of 250 seeds on fresh JVMs had cost 1.5 and 5 CPU seconds a seed, which is 180 core-hours. About 30 were available.
+All figures here are from a machine with 32 virtual cores (Xeon, 2.3 GHz) at a load average of 60 to 180, with the simulation at the lowest priority. They are CPU times, and each was measured once.
+
+## Where the time went
+
+**Most of it was the JIT compiler and the cold code before it.** A JVM needs about two CPU minutes to warm up. The unchanged code in one long-lived JVM took 0.17 s a seed in the first range, and 1.1 s in the archive range.
+I had expected a few hot spots in the checkers. JFR, after a minute of warm-up, showed one, and otherwise a flat profile:
+
+| Share of the samples | First range | Archive range |
+|---|---|---|
+| The cold replay of each entry (`ReplayChecker.addEntry`) | 25% | 23% |
+| of which the constructor of its state machine | 11% | 10% |
+| `IndexChecker` | 5% | 21% |
+| The replay of the whole log after each restore | under 2% | 3% |
+| The timeline's queue | 6% | 3% |
+| The partitions' own turns (`Partition.runPending`) | 22% | 21% |
+
+| Option | Result |
+|---|---|
+| **One JVM for a whole range** | From 1.5 to 0.17 s, and from 5 to 1.1 s |
+| **`IndexChecker` keeps a parsed copy of four tables**, fed by the changes of the cold replay | It still compares every entry after every commit. Before, it scanned and parsed every open obligation each time, and archive seeds have hundreds |
+| **The reference store keeps a chain of versions for each key** | A read is a hash lookup, an unchanged value is not stored again, and a restore reverts instead of replaying |
+| **Tasks compare themselves**, without a chain of comparators | Small |
+| Check the indexes only for the changed keys | Not built. It needs its own argument for what a change can affect |
+| Reuse the replay's state machine or its parsed header | Rejected: starting cold is the check |
+
+The three changes of code together took the same seeds from 166 to 136 ms (seeds 3,416 to 6,831) and from 1,106 to 689 and 722 ms (two runs of seeds 800,000,500 to 800,001,000), in the time of the seeds' own threads.
+They were not measured one by one; the profile's shares are the best guide. The collector and the compiler added about 30% to that with a young generation of 1.3 GB, and about 7% with 15 GB. `bin/simulate` already allows 60% of the memory.
+
+## Showing that no seed changed
+
+The step count and all statistics are equal before and after for 6,832 seeds of the first range and 1,000 of the archive range.
+The hash of the final stores differed in a fifth of the first seeds, which looked like a bug of mine. It was a line number: a processor's failure is stored with its stack trace, which includes the simulation's frames.
+With `-XX:-StackTraceInThrowable`, the hashes are equal too, in all 160 seeds of five ranges that were compared.
+
+## What the runs found
+
+| Seed | Report | Cause | Change |
+|---|---|---|---|
+| 7307 | Effect after `declined` | **The product.** See below | A send's decline closes only its own attempt of a copy |
+| 800000162 | Unjustified abort | The checker took a lookup as answered, because its reply came after the faults. It had begun under faults and had timed out | Only a call that began after the faults counts as answered |
+| 19080 | Unjustified abort | The checker forgot a failed lookup when a paused node wrote a send that it had begun earlier | Only a send that began after the lookup replaces it |
+| 800002823 | Work never settled | The checker's hour was too short for one lane with eleven keyless jobs. Each waits 343 s before an abort may report its end | After the hour, a run goes on only while a new job has begun within the retention |
+| 975200019 | Needless park | Feature version 2 requested a rerun, the upgrade and a rollback followed, and a retry reproduced the state. That request records no build, so the product drops the comparison on purpose, and asks the operator | The model has that rule, and requires the park |
+
+### A replayed decline of a lost request
+
+The copy of a withheld obligation keeps its key. In seed 7307 the lost history's request had been declined 39 s earlier, at a provider that keeps keys for 40 s. The copy's second attempt was delayed in the network. Its fourth got the old decline, and settled it.
+Then the key expired, the second attempt arrived, and the work took effect. For any other obligation, half of the retention outlasts every request. A copy's key is older than its key window.
+
+| Option | Verdict |
+|---|---|
+| Believe the decline while the original's key window would be open | It needs a bound on the time of a request that the lost history made, through any number of restores. That is an inference |
+| Give the copy a new key | A wrong denial would then repeat the effect |
+| **The decline closes only its own attempt** | Chosen. The rule exists for repeatable providers. A copy with one attempt is still `declined` at once. With another open attempt it needs an abort or a proof of absence, and is otherwise `outcome_unknown` |
+
+The exploration had missed it, because its provider knew of no lost request. It now replays such a decline, and explores copies under every contract with keys. Without the fix, it finds the bug.
+
+## Two loose spots
+
+- An acknowledged event may now differ by a `traceparent` only in the seeds whose nodes trace.
+- The seeds from offset 71,000,000 deny in bulk beside sent events, with `listed_at`, which no seed had used. In 40 seeds, 4,494 denials were accepted, and 41,203 items were refused as `not_listed`.
+  Writing that operator showed that the manual took `--listed-at` from the operator's own clock. If that is ahead, the denial covers work that nobody has compared. The manual now takes it from the cluster.
