@@ -75,8 +75,7 @@ class ClientChecks(EffectChecks):
             start = {"": first_offset, "&from=0": 0, "&from=-5": max(first_offset, end_offset - 5)}[entry["query"]]
             offsets = [record[0] for record in entry["records"]]
             self.expect("partial_read", offsets == list(range(start, min(start + 20, end_offset))), entry)
-            rules = [rule for rule in self.final["retention"] if stream.startswith(rule["prefix"])]
-            retention_s = rules[0]["retention_seconds"] if rules else math.inf
+            retention_s = self.get_retention_s(stream)
             ids = {record[0]: record[1] for record in entry["records"]}
             for report in self.stream_steps[stream]:
                 if report["id"] in self.events and self.is_in_same_history(entry["t0"], report):
@@ -99,11 +98,13 @@ class ClientChecks(EffectChecks):
                 self.expect("wrong_tail", records == expected, entry["client"], len(records), len(expected))
 
     def check_feeds(self):
-        sequences = collections.defaultdict(list)
+        sequences, start_times = collections.defaultdict(list), {}
         for entry in self.requests["feed"]:
             self.expect_status(entry, 410, *[409] * self.has_restore(0, entry["t1"]))
             sequences[entry["prefix"], entry["sequence"]] += entry["items"]
-        for items in sequences.values():
+            if entry["status"] == 200:
+                start_times.setdefault((entry["prefix"], entry["sequence"]), entry["t1"])
+        for name, items in sequences.items():
             keys, last_counts = [item["idempotency_key"] for item in items], {}
             self.expect("repeated_feed_item", len(keys) == len(set(keys)))
             for key, item in zip(keys, items):
@@ -113,7 +114,12 @@ class ClientChecks(EffectChecks):
                 if (report := self.reports_by_key.get(key, {})).get("kind") == "step":
                     # The steps of a stream use four lanes in turn.
                     lane, count = (report["stream"], report["target"]), report["count"]
-                    self.expect("feed_gap", last_counts.get(lane, count - 4) + 4 == count, item)
+                    previous_count = last_counts.get(lane, count - 4)
+                    omitted = self.stream_steps[report["stream"]][previous_count + 3 : count - 1 : 4]
+                    # A feed may omit an outcome that was older than the retention when its first page was read.
+                    expired_before = start_times[name] - self.get_retention_s(report["stream"])
+                    are_expired = all(self.get_effect_time("step", step["id"]) < expired_before for step in omitted)
+                    self.expect("feed_gap", previous_count < count and are_expired, item)
                     last_counts[lane] = count
         last_items = sequences[max(name for name in sequences if name[0] == "kept-")]
         expected_keys = {key for key, report in self.reports_by_key.items() if report["stream"].startswith("kept-")}

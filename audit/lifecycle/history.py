@@ -55,6 +55,10 @@ class History(BaseChecker):
             time < entry["stop_time"] and entry["t1"] < report["send_time"] for entry in self.requests["restore"]
         )
 
+    def get_retention_s(self, stream):
+        rules = (rule for rule in self.final["retention"] if stream.startswith(rule["prefix"]))
+        return next((rule["retention_seconds"] for rule in rules), math.inf)
+
     def find_step_before(self, stream, offset):
         """Returns the report of the last step before offset, or the initial state."""
         earlier = [report for report in self.stream_steps[stream] if report["offset"] < offset]

@@ -89,6 +89,7 @@ def list_cases():
         "early_trim": edit_entries("read", lambda entry: entry.update(first_offset=entry["end_offset"]), status=200),
         "wrong_tail": edit_entries("tail", lambda entry: entry["records"].pop(), status=200),
         "repeated_feed_item": edit_entries("feed", lambda entry: entry["items"].extend(entry["items"][:1])),
+        "feed_gap": edit_entries("feed", lambda entry: entry.update(items=entry["items"][::2]), prefix="kept-"),
         "incomplete_feed": edit_entries("feed", lambda entry: entry.update(items=entry["items"][1:])),
         "read_after_erasure": edit_entries("erased_read", lambda entry: entry.update(status=200)),
         "effect_after_erasure": edit_entries("erasure", lambda entry: entry.update(t1=0), status=200),
