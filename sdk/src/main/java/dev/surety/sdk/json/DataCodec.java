@@ -217,14 +217,14 @@ public final class DataCodec {
 
   /** Returns whether {@code tree} is the JSON of {@code value}, with or without its omissions. */
   static boolean isWrittenAs(@Nullable Object value, JsonNode tree) {
-    return decodeTree("field", encode("field", value)).equals(ValueComparison::compareLeaves, tree)
-        || writeTree(value).equals(ValueComparison::compareLeaves, tree);
+    return decodeTree("field", encode("field", value)).equals(ValueKinds::compareLeaves, tree)
+        || writeTree(value).equals(ValueKinds::compareLeaves, tree);
   }
 
   /** Returns whether both objects are written as the same data, however numbers are spelled. */
   static boolean haveSameJson(Object value, Object copy) {
     try {
-      return writeTree(value).equals(ValueComparison::compareLeaves, writeTree(copy));
+      return writeTree(value).equals(ValueKinds::compareLeaves, writeTree(copy));
     } catch (IllegalArgumentException copyCannotBeWritten) {
       return false;
     }

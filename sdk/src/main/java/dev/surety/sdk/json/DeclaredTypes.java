@@ -73,7 +73,7 @@ final class DeclaredTypes {
           : null;
     }
     Collection<?> elements =
-        value instanceof Map<?, ?> map ? map.values() : ValueComparison.findElements(value);
+        value instanceof Map<?, ?> map ? map.values() : ValueKinds.findElements(value);
     if (elements == null || !(type.isArrayType() || ValueFields.isOpaque(type.getRawClass()))) {
       return null;
     }

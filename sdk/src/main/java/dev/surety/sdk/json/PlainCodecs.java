@@ -71,7 +71,7 @@ final class PlainCodecs {
     if (!(type instanceof Class<?> rawType)) {
       return null;
     }
-    if (ValueComparison.isLosslessScalar(rawType)) {
+    if (ValueKinds.isLosslessScalar(rawType)) {
       return new PlainScalarCodec(rawType, mapper);
     }
     if (rawType == JsonNode.class && !isState) {

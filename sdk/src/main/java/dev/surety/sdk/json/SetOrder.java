@@ -128,7 +128,7 @@ final class SetOrder extends BeanSerializerModifier {
       return hasStableHashCode(entry.getKey()) && hasStableHashCode(entry.getValue());
     }
     return element == null
-        || ValueComparison.isLosslessScalar(element.getClass())
+        || ValueKinds.isLosslessScalar(element.getClass())
         || element instanceof URI
         || element instanceof Date
         || element instanceof Locale

@@ -152,6 +152,6 @@ public final class StateCodec {
   private static boolean isLossless(JavaType type) {
     return (type.isArrayType() || type.hasRawClass(List.class))
         ? isLossless(type.getContentType())
-        : ValueComparison.isLosslessScalar(type.getRawClass());
+        : ValueKinds.isLosslessScalar(type.getRawClass());
   }
 }

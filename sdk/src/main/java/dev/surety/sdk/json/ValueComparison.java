@@ -1,45 +1,41 @@
 package dev.surety.sdk.json;
 
+import static dev.surety.sdk.json.Difference.KEY_WITHOUT_TEXT;
+import static dev.surety.sdk.json.Difference.LOST_VALUE;
+import static dev.surety.sdk.json.Difference.NO_PROPERTY;
+import static dev.surety.sdk.json.Difference.NULL_WITH_DEFAULT;
+import static dev.surety.sdk.json.Difference.OTHER_JSON;
+import static dev.surety.sdk.json.Difference.OTHER_SIZE;
+import static dev.surety.sdk.json.Difference.OTHER_VALUE;
+import static dev.surety.sdk.json.Difference.UNWRITTEN_TIME;
+import static dev.surety.sdk.json.Difference.describeClasses;
+import static dev.surety.sdk.json.Difference.prependPath;
+import static dev.surety.sdk.json.Difference.throwDifference;
+import static dev.surety.sdk.json.ValueKinds.areOpaqueValuesEqual;
+import static dev.surety.sdk.json.ValueKinds.findElements;
+import static dev.surety.sdk.json.ValueKinds.hasComparator;
+import static dev.surety.sdk.json.ValueKinds.haveSameBehavior;
+import static dev.surety.sdk.json.ValueKinds.isLock;
+import static dev.surety.sdk.json.ValueKinds.isLosslessScalar;
+import static dev.surety.sdk.json.ValueKinds.isNullWrapper;
+import static dev.surety.sdk.json.ValueKinds.isWrittenAsHashCode;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.surety.sdk.json.ValueFields.ValueField;
 import dev.surety.sdk.json.WrittenProperties.Property;
-import java.math.BigDecimal;
-import java.math.BigInteger;
-import java.net.URL;
-import java.time.Duration;
-import java.time.Instant;
-import java.time.LocalDate;
 import java.time.temporal.TemporalAccessor;
-import java.util.Arrays;
 import java.util.Calendar;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.Date;
 import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalDouble;
-import java.util.OptionalInt;
-import java.util.OptionalLong;
-import java.util.PriorityQueue;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.SortedSet;
-import java.util.Spliterator;
-import java.util.UUID;
-import java.util.concurrent.PriorityBlockingQueue;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.concurrent.locks.Lock;
-import java.util.concurrent.locks.ReadWriteLock;
 import java.util.function.Function;
-import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,55 +43,6 @@ import org.jspecify.annotations.Nullable;
  * field by field, because their {@code equals} may be missing or may leave out a field.
  */
 final class ValueComparison {
-  private static final Set<Class<?>> LOSSLESS_SCALARS =
-      Set.of(
-          String.class,
-          Boolean.class,
-          Character.class,
-          Byte.class,
-          Short.class,
-          Integer.class,
-          Long.class,
-          Float.class,
-          Double.class,
-          BigInteger.class,
-          BigDecimal.class,
-          UUID.class,
-          Instant.class,
-          LocalDate.class,
-          Duration.class);
-
-  /** Its cause has no values, because it is stored in the stream and a field may hold a secret. */
-  private record Difference(String path, String cause) {}
-
-  private static final Difference KEY_WITHOUT_TEXT =
-      new Difference(
-          "", "a key is written as its hash code. Give its class toString() or @JsonKey");
-  private static final Difference OTHER_VALUE =
-      new Difference("", "it is read back with another value");
-  private static final Difference OTHER_SIZE =
-      new Difference("", "it is read back with another size");
-  private static final Difference NULL_WITH_DEFAULT =
-      new Difference(
-          "",
-          "a null is read back as another value. Store no null, or use @JsonInclude(ALWAYS) and no @JsonSetter(nulls = SKIP) or AS_EMPTY");
-  private static final Difference LOST_VALUE =
-      new Difference(
-          "",
-          "it is read back as null. It needs a setter, constructor parameter or builder method of its name");
-  private static final Difference OTHER_JSON =
-      new Difference(
-          "",
-          "it is read back as a value with other JSON. It needs a setter or constructor parameter, and a deserializer for its format");
-  private static final Difference NO_PROPERTY =
-      new Difference(
-          "",
-          "it is not a JSON property. Annotate it with @JsonProperty to keep it, or with @JsonIgnore to drop it");
-
-  private static final Difference UNWRITTEN_TIME =
-      new Difference(
-          "",
-          "it is not a JSON property, so each reader computes it again, possibly from a clock. Annotate it with @JsonProperty to keep it, or with @JsonIgnore if it is constant or derived");
 
   /** Null for state. Data has no declared type, so each object in it is copied as its own class. */
   private final @Nullable Function<Object, @Nullable Object> dataCopier;
@@ -115,11 +62,6 @@ final class ValueComparison {
     this.dataCopier = dataCopier;
   }
 
-  /** Returns whether every value of {@code type} is read back equal. */
-  static boolean isLosslessScalar(Class<?> type) {
-    return type.isPrimitive() || LOSSLESS_SCALARS.contains(type);
-  }
-
   static void checkState(String description, Object value, Object copy) {
     throwDifference(description, new ValueComparison(null).compareValues(value, copy));
   }
@@ -128,17 +70,6 @@ final class ValueComparison {
   static void checkData(
       String description, @Nullable Object value, Function<Object, @Nullable Object> copier) {
     throwDifference(description, new ValueComparison(copier).compareUntyped(value, copier));
-  }
-
-  private static void throwDifference(String description, @Nullable Difference difference) {
-    if (difference != null) {
-      String field = difference.path.isEmpty() ? "" : ", field \"" + difference.path + '"';
-      throw new IllegalArgumentException(
-          description
-              + field
-              + ": would be changed by its conversion to JSON: "
-              + difference.cause);
-    }
   }
 
   private @Nullable Difference compareUntyped(
@@ -169,15 +100,6 @@ final class ValueComparison {
               : checkWrittenFields(value, copier);
     }
     return difference;
-  }
-
-  private static boolean isWrittenAsHashCode(@Nullable Object key) {
-    if (key == null || isLosslessScalar(key.getClass())) {
-      return false;
-    }
-    String defaultText = key.getClass().getName() + '@' + Integer.toHexString(key.hashCode());
-    return defaultText.equals(key.toString())
-        && DataCodec.decodeTree("key", DataCodec.encode("key", Map.of(key, 0))).has(defaultText);
   }
 
   /** Checks an object that has no copy: each of its fields must be written, or hold nothing. */
@@ -232,11 +154,11 @@ final class ValueComparison {
       return value == null || isNullWrapper(value) ? NULL_WITH_DEFAULT : LOST_VALUE;
     }
     Class<?> type = value.getClass();
-    if (type == copy.getClass() && LOSSLESS_SCALARS.contains(type)) {
+    if (type == copy.getClass() && isLosslessScalar(type)) {
       return value.equals(copy) ? null : OTHER_VALUE;
     }
     if (value instanceof JsonNode tree && copy instanceof JsonNode treeCopy) {
-      return dataCopier != null || tree.equals(ValueComparison::compareLeaves, treeCopy)
+      return dataCopier != null || tree.equals(ValueKinds::compareLeaves, treeCopy)
           ? null
           : OTHER_VALUE;
     }
@@ -385,15 +307,6 @@ final class ValueComparison {
     return value == null || copy == null ? compareValues(value, copy) : OTHER_JSON;
   }
 
-  /** Returns whether {@code value} is the object that its type reads for a JSON null. */
-  private static boolean isNullWrapper(@Nullable Object value) {
-    return value instanceof JsonNode tree
-        ? tree.isNull()
-        : Stream.of(
-                Optional.empty(), OptionalInt.empty(), OptionalLong.empty(), OptionalDouble.empty())
-            .anyMatch(empty -> empty.equals(value));
-  }
-
   private boolean isIgnoredByOwner(Property property) {
     return enclosingClass != null
         && enclosingField != null
@@ -454,109 +367,11 @@ final class ValueComparison {
     return ancestors;
   }
 
-  /** Returns null if {@code value} is no container, or is a map or an array of primitives. */
-  static @Nullable Collection<?> findElements(Object value) {
-    if (value instanceof Collection<?> collection) {
-      return collection;
-    }
-    if (value instanceof Object[] array) {
-      return Arrays.asList(array);
-    }
-    if (value instanceof Optional<?> optional) {
-      return Collections.singletonList(optional.orElse(null));
-    }
-    if (value instanceof AtomicReference<?> reference) {
-      return Collections.singletonList(reference.get());
-    }
-    return value instanceof Map.Entry<?, ?> entry
-        ? Arrays.asList(entry.getKey(), entry.getValue())
-        : null;
-  }
-
-  /** Returns whether {@code value} is sorted by other than its natural order. */
-  private static boolean hasComparator(Object value) {
-    Comparator<?> comparator =
-        switch (value) {
-          case SortedSet<?> set -> set.comparator();
-          case SortedMap<?, ?> map -> map.comparator();
-          case PriorityQueue<?> queue -> queue.comparator();
-          case PriorityBlockingQueue<?> queue -> queue.comparator();
-          case Map<?, ?> map -> findComparator(map.keySet().spliterator());
-          case Set<?> set -> findComparator(set.spliterator());
-          default -> null;
-        };
-    return comparator != null && !comparator.equals(Comparator.naturalOrder());
-  }
-
-  /** An unmodifiable or synchronized view shows its comparator only in its spliterator. */
-  private static @Nullable Comparator<?> findComparator(Spliterator<?> elements) {
-    return elements.hasCharacteristics(Spliterator.SORTED) ? elements.getComparator() : null;
-  }
-
-  private static boolean isHeap(Object container) {
-    return container instanceof PriorityQueue || container instanceof PriorityBlockingQueue;
-  }
-
-  private static boolean isLock(Object value) {
-    return value.getClass() == Object.class
-        || value instanceof Lock
-        || value instanceof ReadWriteLock;
-  }
-
-  /** As a list, a set would start to accept duplicates, and a heap would poll in another order. */
-  private static boolean haveSameBehavior(Object container, Object copy) {
-    return container instanceof Collection
-        ? copy instanceof Collection
-            && container instanceof Set == copy instanceof Set
-            && isHeap(container) == isHeap(copy)
-        : (container instanceof Map.Entry && copy instanceof Map.Entry)
-            || (container instanceof Object[] && copy instanceof Object[]);
-  }
-
   private static Map<?, ?> toKeys(Set<?> set) {
     Map<Object, Boolean> map = LinkedHashMap.newLinkedHashMap(set.size());
     for (Object element : set) {
       map.put(element, true);
     }
     return map;
-  }
-
-  private static boolean areOpaqueValuesEqual(Object value, Object copy) {
-    if (value instanceof Pattern pattern && pattern.flags() != ((Pattern) copy).flags()) {
-      return false;
-    }
-    boolean isComparedAsText =
-        value instanceof Number
-            || value instanceof AtomicBoolean
-            || value instanceof CharSequence
-            || value instanceof Pattern
-            || value instanceof URL; // Its equals resolves the host name.
-    return isLock(value)
-        || (isComparedAsText
-            ? value.toString().equals(copy.toString())
-            : Objects.deepEquals(value, copy));
-  }
-
-  /** A tree is a JSON value, in which a number has no class. Returns 0 for equal leaves. */
-  static int compareLeaves(JsonNode leaf, JsonNode copy) {
-    if (leaf.isNumber() && copy.isNumber()) {
-      return new BigDecimal(leaf.asText()).compareTo(copy.decimalValue());
-    }
-    return leaf.equals(copy) ? 0 : 1;
-  }
-
-  private static Difference describeClasses(Object value, Object copy) {
-    return new Difference(
-        "",
-        "a %s is read back as %s. Declare its exact type, or use @JsonTypeInfo"
-            .formatted(value.getClass().getName(), copy.getClass().getName()));
-  }
-
-  private static @Nullable Difference prependPath(
-      @Nullable Object step, @Nullable Difference difference) {
-    return difference == null
-        ? null
-        : new Difference(
-            step + (difference.path.isEmpty() ? "" : ".") + difference.path, difference.cause);
   }
 }

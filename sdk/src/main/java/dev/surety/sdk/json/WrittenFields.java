@@ -98,7 +98,7 @@ final class WrittenFields {
         || hasGetterWithoutAffix(owner, field)
         || (value != null
             && !(value instanceof Enum)
-            && (value instanceof Temporal || !ValueComparison.isLosslessScalar(value.getClass()))
+            && (value instanceof Temporal || !ValueKinds.isLosslessScalar(value.getClass()))
             && otherAccessors.stream().anyMatch(accessor -> accessor.getValue(owner) == value));
   }
 
