@@ -4,11 +4,10 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.surety.core.memory.PartitionMemory;
 import dev.surety.core.partition.Partition;
-import dev.surety.core.port.ArchivedLog;
 import dev.surety.core.port.LanePriority;
-import dev.surety.core.port.LeaderLog;
 import dev.surety.core.state.RetentionPolicy;
 import dev.surety.node.ScrubbedReplica;
+import dev.surety.node.partition.TermLog.Proposal;
 import dev.surety.node.storage.CorruptStateException;
 import dev.surety.node.storage.RocksResources;
 import dev.surety.node.storage.RocksStore;
@@ -16,16 +15,13 @@ import dev.surety.node.storage.SnapshotFiles;
 import dev.surety.node.storage.StorageFiles;
 import dev.surety.node.storage.StoreRewriter;
 import dev.surety.protocol.ClusterConfiguration;
-import dev.surety.protocol.CommandBatch;
 import dev.surety.protocol.Erasure;
 import dev.surety.protocol.ErasureProgress;
 import dev.surety.protocol.FeatureVersions;
-import dev.surety.protocol.FlushedChanges;
 import dev.surety.protocol.ReplicaStatus;
 import dev.surety.raft.ReplicatedLog;
 import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
@@ -38,25 +34,19 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Connects a partition to its replicated log and its database. */
 final class PartitionReplica implements ScrubbedReplica, PurgedReplica {
-  private static final Logger LOG = LoggerFactory.getLogger(PartitionReplica.class);
 
   /** The log delivers nothing while this much waits to be applied. */
   private static final int MAX_QUEUED_BYTES = 4 << 20;
 
   private static final int ENTRY_OVERHEAD_BYTES = 512;
 
-  /** Lets the leader apply the batch that it built instead of parsing it again. */
-  private record Proposal(CommandBatch batch, Object attachment, long proposedNs) {}
-
   private final PartitionRuntime runtime;
   private final Path directory;
   private final RocksResources resources;
-  private final ChangeSender changeSender;
+  private final TermLog.Dependencies termDependencies;
   private final LanePriority lanePriority;
   private final Observer observer;
   private final PartitionMemory memory;
@@ -90,7 +80,7 @@ final class PartitionReplica implements ScrubbedReplica, PurgedReplica {
       ChangeSender changeSender,
       LanePriority lanePriority,
       Observer observer) {
-    this.changeSender = changeSender;
+
     this.lanePriority = lanePriority;
     this.runtime = runtime;
     this.directory = directory;
@@ -98,6 +88,14 @@ final class PartitionReplica implements ScrubbedReplica, PurgedReplica {
     this.observer = observer;
     this.memory = memory;
     maxQueuedBytes = memory.scaleLimit(MAX_QUEUED_BYTES);
+    termDependencies =
+        new TermLog.Dependencies(
+            runtime,
+            directory,
+            changeSender,
+            lanePriority,
+            () -> leadingTerm,
+            () -> isUploadRequested.set(true));
   }
 
   @Override
@@ -197,9 +195,8 @@ final class PartitionReplica implements ScrubbedReplica, PurgedReplica {
   public void reportArchived(long term, long archivedIndex, long uploadStartNs) {
     runtime.postTask(
         _ -> {
-          if (termLog != null && termLog.term == term) {
-            termLog.archivedIndex = archivedIndex;
-            termLog.uploadStartNs = uploadStartNs;
+          if (termLog != null) {
+            termLog.recordArchived(term, archivedIndex, uploadStartNs);
           }
         });
   }
@@ -404,7 +401,7 @@ final class PartitionReplica implements ScrubbedReplica, PurgedReplica {
     if (!partition.applyDeferredStep()) {
       runtime.postTask(this::startLeadingIfElected);
     } else {
-      termLog = new TermLog(log, electedTerm);
+      termLog = new TermLog(termDependencies, log, electedTerm);
       partition.startLeading(electedTerm, termLog);
       leadingTerm = electedTerm;
       observer.onStatusChange();
@@ -422,88 +419,6 @@ final class PartitionReplica implements ScrubbedReplica, PurgedReplica {
           .join();
     } catch (CompletionException e) {
       throw e.getCause() instanceof RuntimeException cause ? cause : e;
-    }
-  }
-
-  private final class TermLog implements LeaderLog, ArchivedLog {
-    private final ReplicatedLog replicatedLog;
-    private final long term;
-    private String lastReadFailure = "";
-    private long archivedIndex;
-    private long uploadStartNs = Long.MIN_VALUE;
-
-    TermLog(ReplicatedLog replicatedLog, long term) {
-      this.replicatedLog = replicatedLog;
-      this.term = term;
-    }
-
-    @Override
-    public void propose(CommandBatch batch, Object attachment) {
-      replicatedLog.propose(
-          term, batch.toByteArray(), new Proposal(batch, attachment, System.nanoTime()));
-    }
-
-    @Override
-    public void sendChanges(FlushedChanges changes) {
-      changeSender.sendChanges(changes, replicatedLog.getVoterIds());
-    }
-
-    @Override
-    public LanePriority getLanePriority() {
-      return lanePriority;
-    }
-
-    @Override
-    public ArchivedLog getArchivedLog() {
-      return this;
-    }
-
-    @Override
-    public long getArchivedIndex() {
-      return archivedIndex;
-    }
-
-    @Override
-    public long getUploadStartNs() {
-      return uploadStartNs;
-    }
-
-    @Override
-    public void requestUpload() {
-      isUploadRequested.set(true);
-    }
-
-    /** The entries before the barrier are already in the task queue when it completes. */
-    @Override
-    public void confirmLeadership(Runnable onConfirmed, Runnable onFailed) {
-      replicatedLog
-          .awaitReadBarrier()
-          .whenComplete(
-              (result, error) ->
-                  runtime.postTask(
-                      partition -> {
-                        boolean sameTerm = partition.isLeader() && leadingTerm == term;
-                        runRead(error == null && sameTerm ? onConfirmed : onFailed, onFailed);
-                      }));
-    }
-
-    /**
-     * A read changes nothing, so a bug in one must not stop the node: its retries would stop each
-     * new leader in turn.
-     */
-    private void runRead(Runnable read, Runnable onFailed) {
-      try {
-        read.run();
-      } catch (CorruptStateException | UncheckedIOException e) {
-        onFailed.run();
-        throw e;
-      } catch (RuntimeException e) {
-        onFailed.run();
-        if (!e.toString().equals(lastReadFailure)) {
-          lastReadFailure = e.toString();
-          LOG.atError().addKeyValue("directory", directory).setCause(e).log("A read failed");
-        }
-      }
     }
   }
 }
