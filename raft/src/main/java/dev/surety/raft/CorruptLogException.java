@@ -4,7 +4,7 @@ import java.io.IOException;
 
 /**
  * A replica's log or snapshot cannot be used. Passed to {@link LogListener#onFailure}; the owner
- * closes the replica, calls {@code RaftNode.discardLog}, empties its state and opens it again.
+ * closes the replica, calls {@code StoredLogs.discardLog}, empties its state and opens it again.
  */
 public final class CorruptLogException extends IOException {
   private static final long serialVersionUID = 1;

@@ -490,7 +490,7 @@ class DiskTrustTest extends ClusterTestBase {
     startAll();
     cluster.crashNode("a");
     cluster.getNode("b").suspendLog(TestCluster.GROUP_ID);
-    cluster.getNode("b").discardLog(TestCluster.GROUP_ID);
+    cluster.getNode("b").getStoredLogs().discardLog(TestCluster.GROUP_ID);
 
     cluster.reopenLog("b");
 
@@ -546,7 +546,7 @@ class DiskTrustTest extends ClusterTestBase {
   private void discardRunningLogs(String... nodeIds) throws IOException {
     for (String nodeId : nodeIds) {
       cluster.getNode(nodeId).suspendLog(TestCluster.GROUP_ID);
-      cluster.getNode(nodeId).discardLog(TestCluster.GROUP_ID);
+      cluster.getNode(nodeId).getStoredLogs().discardLog(TestCluster.GROUP_ID);
     }
     for (String nodeId : nodeIds) {
       cluster.reopenLog(nodeId);

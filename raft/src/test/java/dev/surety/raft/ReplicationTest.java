@@ -278,7 +278,7 @@ class ReplicationTest extends ClusterTestBase {
     cluster.verifyReplicas("a", "b");
     assertThat(cluster.getListener("a").log.getVoterIds()).containsExactly("a", "b");
     cluster.getListener("d").log.close();
-    cluster.getNode("d").deleteLog(TestCluster.GROUP_ID);
+    cluster.getNode("d").getStoredLogs().deleteLog(TestCluster.GROUP_ID);
     cluster.stopNodes("d");
     cluster.startNode("d", List.of(), StartMode.CHECKED);
     assertThat(cluster.getNode("d").getStoredGroupIds()).isEmpty();

@@ -345,7 +345,7 @@ final class TestCluster implements AutoCloseable {
 
   void discardAndReopen(String nodeId) throws IOException {
     getListener(nodeId).log.close();
-    getNode(nodeId).discardLog(GROUP_ID);
+    getNode(nodeId).getStoredLogs().discardLog(GROUP_ID);
     openLog(nodeId, VOTER_IDS, StartMode.CHECKED);
   }
 

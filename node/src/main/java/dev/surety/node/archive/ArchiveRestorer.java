@@ -242,12 +242,13 @@ public final class ArchiveRestorer implements ControllerRunner.Creator, AutoClos
           archive.openReader(history),
           partitions,
           (group, snapshot) ->
-              raft.seedSnapshot(
-                  Groups.getName(group),
-                  current.getPartitions(group).getReplicaIdsList(),
-                  current.getConfiguration().getRecoveryCount(),
-                  history.getCutsOrThrow(group).getIndex(),
-                  snapshot));
+              raft.getStoredLogs()
+                  .seedSnapshot(
+                      Groups.getName(group),
+                      current.getPartitions(group).getReplicaIdsList(),
+                      current.getConfiguration().getRecoveryCount(),
+                      history.getCutsOrThrow(group).getIndex(),
+                      snapshot));
     }
     for (int group : history.getGroupsList()) {
       LOG.atWarn()

@@ -189,7 +189,7 @@ public final class ReplicaSet implements AutoCloseable {
   public void discardClosedReplica(int group) throws IOException {
     var entry = new Entry(group);
     entry.replica.removeState(/* corrupt= */ true);
-    raft.discardLog(entry.name);
+    raft.getStoredLogs().discardLog(entry.name);
   }
 
   /** Opens {@code groups} with only the replicas of {@code metadata} as their voters. */
@@ -245,7 +245,7 @@ public final class ReplicaSet implements AutoCloseable {
     // Empty replicas that know their voters start a new group, unless they are marked as lost.
     if (!stored && !moved && groupHasStarted) {
       try {
-        raft.markLostIfEmpty(Groups.getName(group));
+        raft.getStoredLogs().markLostIfEmpty(Groups.getName(group));
       } catch (IOException e) {
         failures.failNode("Cannot open the replica of " + Groups.getName(group), e);
         return;
@@ -288,10 +288,10 @@ public final class ReplicaSet implements AutoCloseable {
     try {
       entry.replica.openState();
       long appliedIndex = entry.replica.getStatus().getAppliedIndex();
-      coveredByLog = appliedIndex <= raft.readLastIndex(entry.name);
+      coveredByLog = appliedIndex <= raft.getStoredLogs().readLastIndex(entry.name);
       if (!coveredByLog && soleSurvivor) {
         entry.replica.verifyState();
-        raft.importSnapshot(entry.name, appliedIndex, entry.replica);
+        raft.getStoredLogs().importSnapshot(entry.name, appliedIndex, entry.replica);
         coveredByLog = true;
       }
     } catch (CorruptStateException e) {
@@ -307,7 +307,7 @@ public final class ReplicaSet implements AutoCloseable {
 
   /** A sole replica has no other source for a lost snapshot than its own state. */
   private void repairSnapshot(int group) throws IOException {
-    String damage = raft.findDamage(Groups.getName(group));
+    String damage = raft.getStoredLogs().findDamage(Groups.getName(group));
     if (damage == null) {
       return;
     }
@@ -316,7 +316,7 @@ public final class ReplicaSet implements AutoCloseable {
       if (entry.replica.openState()) {
         entry.replica.verifyState();
         long appliedIndex = entry.replica.getStatus().getAppliedIndex();
-        if (raft.replaceSnapshots(entry.name, appliedIndex, entry.replica)) {
+        if (raft.getStoredLogs().replaceSnapshots(entry.name, appliedIndex, entry.replica)) {
           LOG.atWarn()
               .addKeyValue("group", entry.name)
               .addKeyValue("cause", damage)
@@ -345,7 +345,7 @@ public final class ReplicaSet implements AutoCloseable {
   private void deleteReplica(Entry entry) throws IOException {
     entry.closeReplica();
     entry.replica.removeState(/* corrupt= */ false);
-    raft.deleteLog(entry.name);
+    raft.getStoredLogs().deleteLog(entry.name);
     LOG.atInfo().addKeyValue("group", entry.name).log("Deleted a replica that moved away");
   }
 
@@ -382,7 +382,7 @@ public final class ReplicaSet implements AutoCloseable {
     entry.replica.removeState(/* corrupt= */ true);
     if (!keepsLog) {
       lastRebuilds.remove(entry.group);
-      raft.discardLog(entry.name);
+      raft.getStoredLogs().discardLog(entry.name);
     }
   }
 

@@ -51,7 +51,7 @@ public record ForcedRecovery(
       if (replicas.isStored(partition)) {
         disk.addStoredPartitions(partition);
       }
-      long logIndex = raft.readLastIndex(Groups.getName(partition));
+      long logIndex = raft.getStoredLogs().readLastIndex(Groups.getName(partition));
       disk.putLogIndexes(partition, logIndex);
       long stateIndex = replicas.readStateIndexBeyond(partition, logIndex);
       if (stateIndex > 0) {

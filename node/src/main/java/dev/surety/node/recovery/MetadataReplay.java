@@ -24,7 +24,7 @@ public final class MetadataReplay {
     var replay = new MetadataReplay();
     String name = Groups.getName(Groups.METADATA);
     if (raft.getStoredGroupIds().contains(name)) {
-      raft.readLog(name, replay::loadSnapshot, replay::applyEntry);
+      raft.getStoredLogs().readLog(name, replay::loadSnapshot, replay::applyEntry);
     }
     return replay.state;
   }

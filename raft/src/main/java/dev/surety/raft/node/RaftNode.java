@@ -9,7 +9,6 @@ import dev.surety.raft.ReplicatedLog;
 import dev.surety.raft.RestoreRecord;
 import dev.surety.raft.SnapshotPolicy;
 import dev.surety.raft.StartMode;
-import dev.surety.raft.consensus.RecoveryTerms;
 import dev.surety.raft.consensus.VoteFloor;
 import dev.surety.raft.net.PeerTransport;
 import dev.surety.raft.proto.DiskCondition;
@@ -23,12 +22,9 @@ import dev.surety.raft.replica.ReplicaStorage;
 import dev.surety.raft.snapshot.Throttle;
 import dev.surety.raft.trust.MarkerRules;
 import dev.surety.raft.wal.DiskIdentity;
-import dev.surety.raft.wal.DurableFiles;
 import dev.surety.raft.wal.GroupLog;
 import dev.surety.raft.wal.LogStore;
-import java.io.Closeable;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -42,12 +38,8 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.ReadWriteLock;
-import java.util.concurrent.locks.ReentrantReadWriteLock;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -56,7 +48,6 @@ import org.slf4j.LoggerFactory;
 /** One node's replicas, their shared write-ahead log and the peer network. Thread-safe. */
 public final class RaftNode implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(RaftNode.class);
-  private static final Pattern GROUP_ID = Pattern.compile("[A-Za-z][A-Za-z0-9_-]{0,63}");
 
   private static final long COMPACTION_MILLIS = 1000;
   private static final long MARKER_RENEWAL_MILLIS = 10_000;
@@ -81,17 +72,11 @@ public final class RaftNode implements AutoCloseable {
   private volatile Predicate<String> hasHungDisk = _ -> false;
   private final boolean isDeclaredRestored;
   private volatile RestoreRecord restores = RestoreRecord.NONE;
-  private final Path snapshotsDirectory;
   private final LogStore store;
   private final PeerTransport transport;
   private final ReplicaContext context;
   private final LogCompactor compactor;
-
-  /** Shared by changes to different groups; exclusive for compaction and closing. */
-  private final ReadWriteLock storageLock = new ReentrantReadWriteLock();
-
-  /** The groups that are open, or whose data is being changed. */
-  private final Set<String> claimedGroupIds = ConcurrentHashMap.newKeySet();
+  private final StoredLogs storedLogs;
 
   /** The closed groups that need no new disk check in this process. */
   private final Set<String> suspendedGroupIds = ConcurrentHashMap.newKeySet();
@@ -111,6 +96,8 @@ public final class RaftNode implements AutoCloseable {
           Thread.ofPlatform().daemon().name("raft-timer-", 1).factory(),
           new ThreadPoolExecutor.DiscardPolicy());
 
+  private final GroupClaims claims = new GroupClaims(timer::isShutdown, replicas::remove);
+
   private RaftNode(RaftNodeOptions options) throws IOException {
     isDeclaredRestored = options.disk().isRestored();
     SnapshotPolicy policy = options.snapshots();
@@ -119,7 +106,7 @@ public final class RaftNode implements AutoCloseable {
             policy.retainedLogBytes() / MIN_RETAINED_SEGMENT_COUNT,
             MIN_SEGMENT_BYTES,
             MAX_SEGMENT_BYTES);
-    snapshotsDirectory = options.dataDirectory().resolve("snapshots");
+    Path snapshotsDirectory = options.dataDirectory().resolve("snapshots");
     transport =
         new PeerTransport(
             options,
@@ -134,6 +121,7 @@ public final class RaftNode implements AutoCloseable {
       transport.close();
       throw e;
     }
+    storedLogs = new StoredLogs(options.nodeId(), store, snapshotsDirectory, claims);
     context =
         new ReplicaContext(
             options,
@@ -213,12 +201,12 @@ public final class RaftNode implements AutoCloseable {
     return startIds;
   }
 
-  /** Requires that {@code record} is durable, and known to this node's state machines. */
   /** Whether the operator has said that the directory is a copy, for this start. */
   public boolean isDeclaredRestored() {
     return isDeclaredRestored;
   }
 
+  /** Requires that {@code record} is durable, and known to this node's state machines. */
   public void setRestoreRecord(RestoreRecord record) {
     restores = record;
   }
@@ -284,7 +272,11 @@ public final class RaftNode implements AutoCloseable {
   }
 
   public LogPurger createPurger() {
-    return new LogPurger(store, replicas, compactor, storageLock.writeLock());
+    return new LogPurger(store, replicas, compactor, claims.getExclusiveLock());
+  }
+
+  public StoredLogs getStoredLogs() {
+    return storedLogs;
   }
 
   public PeerNetwork getNetwork() {
@@ -347,11 +339,13 @@ public final class RaftNode implements AutoCloseable {
 
   public ReplicatedLog openReplica(
       String groupId, KnownVoters voters, LogListener listener, StartMode mode) throws IOException {
-    claimGroup(groupId);
+    claims.claimGroup(groupId);
     try {
       boolean isSoleVoter = voters.nodeIds().equals(List.of(context.options().nodeId()));
       ReplicaStorage storage =
-          mode == StartMode.FORCED ? openStorage(groupId) : openStorage(groupId, _ -> !isSoleVoter);
+          mode == StartMode.FORCED
+              ? storedLogs.openStorage(groupId)
+              : storedLogs.openStorage(groupId, _ -> !isSoleVoter);
       var replica =
           new Replica(
               context,
@@ -360,36 +354,17 @@ public final class RaftNode implements AutoCloseable {
               mode,
               suspendedFloors.get(groupId),
               listener,
-              () -> releaseGroup(groupId));
+              () -> claims.releaseGroup(groupId));
       suspendedFloors.remove(groupId);
       replicas.put(groupId, replica);
       replica.awaitPendingWork();
       return replica;
     } catch (IOException | RuntimeException e) {
-      releaseGroup(groupId);
+      claims.releaseGroup(groupId);
       throw e;
     } finally {
-      storageLock.readLock().unlock();
+      claims.releaseSharedLock();
     }
-  }
-
-  /** Claims a closed group and takes the shared storage lock. */
-  private void claimGroup(String groupId) throws IOException {
-    if (!GROUP_ID.matcher(groupId).matches()) {
-      throw new IllegalArgumentException(
-          "groupId must match " + GROUP_ID + ", but is '" + groupId + "'");
-    }
-    storageLock.readLock().lock();
-    if (timer.isShutdown() || !claimedGroupIds.add(groupId)) {
-      storageLock.readLock().unlock();
-      throw new IOException(
-          timer.isShutdown() ? "the node is closed" : "group " + groupId + " is open");
-    }
-  }
-
-  private void releaseGroup(String groupId) {
-    replicas.remove(groupId);
-    claimedGroupIds.remove(groupId);
   }
 
   /** Returns the groups that have data on this node, open or not. */
@@ -398,131 +373,6 @@ public final class RaftNode implements AutoCloseable {
         .filter(log -> log.getState() != null)
         .map(GroupLog::getGroupId)
         .collect(Collectors.toSet());
-  }
-
-  /** Deletes the log and snapshots of a closed replica that is no longer a voter. */
-  public void deleteLog(String groupId) throws IOException {
-    try (var _ = claimClosedGroup(groupId)) {
-      store.getGroup(groupId).deleteData(null);
-      DurableFiles.deleteRecursively(snapshotsDirectory.resolve(groupId));
-    }
-  }
-
-  /**
-   * Gives up the log and snapshots of a closed replica whose state is corrupt. Opened again, with
-   * an empty state machine, it catches up from the other replicas before it votes.
-   */
-  public void discardLog(String groupId) throws IOException {
-    try (var _ = claimClosedGroup(groupId)) {
-      ReplicaStorage.discardData(store, groupId, snapshotsDirectory.resolve(groupId));
-    }
-  }
-
-  /** Makes a closed replica that has no data count as one that lost it, not as a new one. */
-  public void markLostIfEmpty(String groupId) throws IOException {
-    try (var _ = claimClosedGroup(groupId)) {
-      openStorage(groupId).markLostIfEmpty();
-    }
-  }
-
-  /** Passes the snapshot of a closed replica, and then its entries, committed or not. */
-  public void readLog(String groupId, Consumer<Path> onSnapshot, Consumer<ByteBuffer> onEntry)
-      throws IOException {
-    try (var _ = claimClosedGroup(groupId)) {
-      openStorage(groupId).readContents(onSnapshot, onEntry);
-    }
-  }
-
-  /** Returns the last index that the snapshot and log of a closed replica can rebuild, or 0. */
-  public long readLastIndex(String groupId) throws IOException {
-    try (var _ = claimClosedGroup(groupId)) {
-      return openStorage(groupId).readLastPosition().getIndex();
-    }
-  }
-
-  /**
-   * Makes the state of {@code listener}, which includes the entries up to {@code index}, the
-   * snapshot of a closed replica. Only for the sole survivor of a forced recovery whose log ends
-   * earlier.
-   */
-  public void importSnapshot(String groupId, long index, LogListener listener) throws IOException {
-    try (var _ = claimClosedGroup(groupId)) {
-      openStorage(groupId).importSnapshot(context.options().nodeId(), index, listener);
-    }
-  }
-
-  /**
-   * Moves the durable files of {@code directory} into a closed replica without data, as its
-   * snapshot at {@code index}. Every initial voter of the group must get the same state.
-   *
-   * @param recoveryCount selects a term above those of all earlier recoveries
-   */
-  public void seedSnapshot(
-      String groupId, List<String> voterIds, int recoveryCount, long index, Path directory)
-      throws IOException {
-    try (var _ = claimClosedGroup(groupId)) {
-      openStorage(groupId)
-          .seedSnapshot(voterIds, RecoveryTerms.getFirstTerm(recoveryCount), index, directory);
-    }
-  }
-
-  /** Returns why a closed replica's snapshot and log lack entries, or null. Discards nothing. */
-  public @Nullable String findDamage(String groupId) throws IOException {
-    try (var _ = claimClosedGroup(groupId)) {
-      ReplicaStorage.open(store, groupId, snapshotsDirectory.resolve(groupId), _ -> false);
-      return null;
-    } catch (CorruptLogException e) {
-      return e.getMessage();
-    }
-  }
-
-  /**
-   * Replaces the snapshots of a closed sole voter with the state of {@code listener}, which
-   * includes the entries up to {@code index}. Returns false, and changes nothing, unless the log
-   * continues it.
-   */
-  public boolean replaceSnapshots(String groupId, long index, LogListener listener)
-      throws IOException {
-    try (var _ = claimClosedGroup(groupId)) {
-      return ReplicaStorage.replaceSnapshots(
-          store,
-          groupId,
-          snapshotsDirectory.resolve(groupId),
-          context.options().nodeId(),
-          index,
-          listener);
-    }
-  }
-
-  /** Discards nothing for a read error, since no other replica may have the entries. */
-  private ReplicaStorage openStorage(String groupId) throws IOException {
-    return openStorage(groupId, damage -> !damage.isReadFailure());
-  }
-
-  /** Throws no {@link CorruptLogException}, which would tell the owner to discard the log. */
-  private ReplicaStorage openStorage(String groupId, Predicate<CorruptLogException> mayDiscard)
-      throws IOException {
-    try {
-      return ReplicaStorage.open(store, groupId, snapshotsDirectory.resolve(groupId), mayDiscard);
-    } catch (CorruptLogException e) {
-      throw new IOException(
-          "the data of group %s may be its only copy, and is left unchanged: %s; %s"
-              .formatted(
-                  groupId,
-                  e.getMessage(),
-                  e.isReadFailure()
-                      ? "start the node again, and if the file stays unreadable, delete it"
-                      : "restore the data, or force a recovery"));
-    }
-  }
-
-  /** Claims a group until the result is closed. */
-  private Closeable claimClosedGroup(String groupId) throws IOException {
-    claimGroup(groupId);
-    return () -> {
-      releaseGroup(groupId);
-      storageLock.readLock().unlock();
-    };
   }
 
   private void renewMarker() {
@@ -544,7 +394,7 @@ public final class RaftNode implements AutoCloseable {
   }
 
   private void compactLog() {
-    if (storageLock.writeLock().tryLock()) {
+    if (claims.getExclusiveLock().tryLock()) {
       try {
         if (!timer.isShutdown()) {
           compactor.runPass();
@@ -552,7 +402,7 @@ public final class RaftNode implements AutoCloseable {
       } catch (IOException | RuntimeException e) {
         LOG.warn("Cannot compact the write-ahead log: {}", e.toString());
       } finally {
-        storageLock.writeLock().unlock();
+        claims.getExclusiveLock().unlock();
       }
     }
   }
@@ -561,7 +411,7 @@ public final class RaftNode implements AutoCloseable {
   @Override
   public void close() {
     timer.shutdown();
-    storageLock.writeLock().lock();
+    claims.getExclusiveLock().lock();
     try {
       replicas.values().forEach(Replica::close);
       transport.close();
@@ -569,7 +419,7 @@ public final class RaftNode implements AutoCloseable {
     } catch (IOException e) {
       LOG.warn("Cannot close the write-ahead log: {}", e.toString());
     } finally {
-      storageLock.writeLock().unlock();
+      claims.getExclusiveLock().unlock();
     }
   }
 }
