@@ -1,12 +1,10 @@
 package dev.surety.node.server;
 
-import dev.surety.connectors.ConfigurationFile;
 import dev.surety.core.control.ClusterController;
 import dev.surety.core.effect.Contracts;
 import dev.surety.core.metadata.Groups;
 import dev.surety.core.port.Clock;
 import dev.surety.core.port.LocalProcess;
-import dev.surety.core.schedule.IssuerLease;
 import dev.surety.core.time.ClusterClock;
 import dev.surety.node.FailureHandler;
 import dev.surety.node.MetadataService;
@@ -29,7 +27,6 @@ import dev.surety.node.cluster.MetadataElection;
 import dev.surety.node.cluster.MetadataReplica;
 import dev.surety.node.cluster.NodeHealth;
 import dev.surety.node.cluster.ProcessorRegistrar;
-import dev.surety.node.cluster.ProviderUpdater;
 import dev.surety.node.cluster.QuorumWatch;
 import dev.surety.node.cluster.RebuildCheck;
 import dev.surety.node.cluster.RegistrationUpdater;
@@ -53,9 +50,6 @@ import dev.surety.node.routing.PartitionRouter;
 import dev.surety.node.storage.DataDirectory;
 import dev.surety.node.storage.DiskMonitor;
 import dev.surety.node.storage.RocksResources;
-import dev.surety.protocol.ClusterMetadata;
-import dev.surety.protocol.Member;
-import dev.surety.protocol.MetadataCommand;
 import dev.surety.protocol.NodeStatus;
 import dev.surety.protocol.ProcessorDefinition;
 import dev.surety.protocol.ReplicaStatus;
@@ -65,9 +59,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -76,22 +68,18 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Makes this node a member of its cluster. The supervisor thread joins, then keeps the replicas in
- * line with the metadata, and may block on the disk. The gossip and controller threads never block.
+ * Wires, starts and stops the parts that make this node a member of its cluster. The thread of
+ * {@link NodeSupervisor} may block on the disk. The gossip and controller threads never block.
  */
 public final class ClusterAgent implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ClusterAgent.class);
   private static final Duration GOSSIP_INTERVAL = Duration.ofMillis(200);
   private static final Duration SUPERVISE_INTERVAL = Duration.ofMillis(100);
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(20);
-
-  /** Covers several redials and status exchanges of a member that --peers does not list. */
-  private static final Duration CREATION_DELAY = Duration.ofSeconds(1);
 
   private static final Duration HAND_OVER_TIMEOUT = Duration.ofSeconds(3);
 
@@ -101,9 +89,6 @@ public final class ClusterAgent implements AutoCloseable {
   /** Added to the longest call_timeout, since a call may have started under other settings. */
   private static final Duration CALL_DRAIN_MARGIN = Duration.ofMinutes(2);
 
-  private static final long SLOW_START_NS = TimeUnit.SECONDS.toNanos(5);
-
-  private final ClusterOptions options;
   private final DataDirectory directory;
   private final Clock clock;
   private final FailureHandler failures;
@@ -123,22 +108,11 @@ public final class ClusterAgent implements AutoCloseable {
   private final PermitService permits;
   private final LocalPartitions partitions;
   private final PartitionRouter router;
-  private final SoleReplicaCheck soleReplicas;
-  private final RestoreRecorder restores;
-  private final ForcedRecovery forcedRecovery;
   private final ArchiveRestorer restorer;
   private final ArchiveAgent archive;
   private final HealthProbes probes;
   private final ControllerRunner controller;
-  private final RegistrationUpdater registrations;
-
-  // These belong to the supervisor thread.
-  private boolean joined;
-  private CompletableFuture<Boolean> announcement = CompletableFuture.completedFuture(false);
-  private CompletableFuture<Boolean> pendingFileMerge = CompletableFuture.completedFuture(false);
-  private @Nullable String loggedReason = "";
-  private long startNs;
-  private long nextReadinessLogNs;
+  private final NodeSupervisor supervisor;
 
   /** Belongs to the thread that stops the node. */
   private boolean handedOver;
@@ -156,7 +130,7 @@ public final class ClusterAgent implements AutoCloseable {
       FailureHandler failures)
       throws IOException {
     var marker = new RecoveryMarker(directory.getRecoveryFile(), options.isForcedRecovery());
-    this.options = options;
+
     this.directory = directory;
     this.clock = clock;
     this.failures = failures;
@@ -220,7 +194,7 @@ public final class ClusterAgent implements AutoCloseable {
             probes,
             this::countUnfinishedCalls,
             clock);
-    forcedRecovery =
+    var forcedRecovery =
         new ForcedRecovery(options, marker, raft, health, view, copy, metadata, replicas);
 
     partitions =
@@ -246,7 +220,8 @@ public final class ClusterAgent implements AutoCloseable {
             clock,
             () -> RestoreRecorder.hasOnlyUncheckedCopies(raft));
     router = new PartitionRouter(nodeId, partitions, view::getLeaderId, raft.getNetwork(), clock);
-    soleReplicas = new SoleReplicaCheck(options, process.bootId(), raft, view, metadata, replicas);
+    var soleReplicas =
+        new SoleReplicaCheck(options, process.bootId(), raft, view, metadata, replicas);
     var transfers = new SnapshotTransfers(directory.getTransferDirectory(), storage);
     restorer = new ArchiveRestorer(options, raft, view, transfers, failures);
     archive = new ArchiveAgent(nodeId, clock, metadata, view, replicas, transfers, failures);
@@ -258,12 +233,30 @@ public final class ClusterAgent implements AutoCloseable {
     controller =
         new ControllerRunner(
             options.createControllerOptions(), view, metadata, replicas, health, restorer);
-    registrations = new RegistrationUpdater(nodeId, view, metadata);
+    var registrations = new RegistrationUpdater(nodeId, view, metadata);
 
     copy.addListener(next -> partitions.applyMetadata(next, router));
-    restores = new RestoreRecorder(options.getNodeId(), raft, metadata, view);
+    var restores = new RestoreRecorder(options.getNodeId(), raft, metadata, view);
     copy.addListener(usedCounts::recordCount);
     copy.addListener(restores::applyMetadata);
+    supervisor =
+        new NodeSupervisor(
+            new NodeSupervisor.Dependencies(
+                options,
+                clock,
+                view,
+                copy,
+                metadata,
+                replicas,
+                health,
+                gossiper,
+                router,
+                soleReplicas,
+                restores,
+                forcedRecovery,
+                restorer,
+                controller,
+                registrations));
   }
 
   public RequestRouter getRouter() {
@@ -291,8 +284,7 @@ public final class ClusterAgent implements AutoCloseable {
   public void start(
       Supplier<List<WorkerStatus>> workers, Supplier<List<ProcessorDefinition>> registering) {
     health.setWorkers(workers, registering);
-    startNs = clock.getMonotonicNs();
-    nextReadinessLogNs = startNs + SLOW_START_NS;
+    supervisor.recordStart();
     copy.addListener(_ -> requestGossip());
     repeatTask(
         gossipThread,
@@ -310,7 +302,7 @@ public final class ClusterAgent implements AutoCloseable {
           router.setOutageReason(UpgradeStatus.findOutageReason(copy.get(), view));
         });
     repeatTask(gossipThread, RETRY_INTERVAL, router::retryRequests);
-    repeatTask(supervisorThread, SUPERVISE_INTERVAL, this::superviseNode);
+    repeatTask(supervisorThread, SUPERVISE_INTERVAL, supervisor::superviseNode);
     repeatTask(controllerThread, ClusterController.INTERVAL, this::runController);
     scrubber.start();
     purger.start(health::setPurged);
@@ -380,107 +372,9 @@ public final class ClusterAgent implements AutoCloseable {
     return partitions.getOpenCallCount() + evidenceFile.listRequests().size();
   }
 
-  private void superviseNode() throws IOException {
-    restores.submitRestores();
-    if (!joined) {
-      joinCluster();
-    }
-    if (joined) {
-      ClusterMetadata current = copy.getAfterListeners();
-      replicas.reconcileReplicas(current, Groups.listGroups(current), view);
-      health.markJoined();
-      copy.finishStart();
-      String recoveryStep = forcedRecovery.finishRecovery();
-      if (recoveryStep == null) {
-        announceNode();
-      } else {
-        health.setStartupStep(recoveryStep);
-      }
-
-      registrations.updateRegistrations(current, clock.getMonotonicNs());
-    }
-    logReadiness();
-  }
-
-  private void joinCluster() throws IOException {
-    // What the peers know decides whether this disk may be used at all.
-    gossiper.sendStatus(health.getLocalStatus()).join();
-    forcedRecovery.adoptFinish();
-    String step = forcedRecovery.isInProgress() ? forcedRecovery.advanceRecovery() : advanceJoin();
-    joined = step == null;
-    health.setStartupStep(joined ? "Committing this node's addresses and configuration" : step);
-  }
-
-  /** Returns what the node waits for, or null if it may open its replicas. */
-  private @Nullable String advanceJoin() throws IOException {
-    long nowNs = clock.getMonotonicNs();
-    Duration uptime = Duration.ofNanos(nowNs - startNs);
-    if (copy.get().getVersion() == 0
-        && !options.peerAddresses().isEmpty()
-        && uptime.compareTo(CREATION_DELAY) < 0) {
-      return "This node has no data, and waits for a member of its cluster to dial it";
-    }
-    ClusterMetadata current = copy.get();
-    String reason = restorer.advanceRestore(current, controller.runController(nowNs));
-    reason = reason != null ? reason : restores.findAwaitedMember(uptime);
-    return reason != null ? reason : soleReplicas.advanceCheck(copy.get(), uptime);
-  }
-
   private void runController() {
     if (health.hasJoined()) {
       controller.runController(clock.getMonotonicNs());
-    }
-  }
-
-  private void announceNode() {
-    if (announcement.isDone() && !announcement.join()) {
-      int leaseMs = IssuerLease.getRecordedMs(copy.get().getMembersList());
-      Member.Builder member = options.member().toBuilder().setPermitLeaseMs(leaseMs);
-      announcement =
-          metadata
-              .submitUnlessApplied(MetadataCommand.newBuilder().setAnnounceMember(member).build())
-              .thenCompose(response -> applyConfigurationFile(response.hasMetadata()));
-    }
-    if (announcement.getNow(false)) {
-      health.setStartupStep(null);
-      applyPendingFile();
-    }
-  }
-
-  private CompletableFuture<Boolean> applyConfigurationFile(boolean announced) {
-    ConfigurationFile file = options.configurationFile();
-    return announced && file != null
-        ? new ProviderUpdater(metadata, router).applyFile(options.getNodeId(), file)
-        : CompletableFuture.completedFuture(announced);
-  }
-
-  /** The cluster can reach the feature version that merges files long after this node's start. */
-  private void applyPendingFile() {
-    ConfigurationFile file = options.configurationFile();
-    if (file != null
-        && pendingFileMerge.isDone()
-        && new ProviderUpdater(metadata, router).isFilePending(options.getNodeId(), file)) {
-      pendingFileMerge = applyConfigurationFile(true);
-    }
-  }
-
-  /** Logs readiness at once, and a reason against it only if it lasts. */
-  private void logReadiness() {
-    String reason = health.getNotReadyReason();
-    long nowNs = clock.getMonotonicNs();
-    if (reason == null) {
-      nextReadinessLogNs = nowNs + SLOW_START_NS;
-      if (loggedReason != null) {
-        LOG.atInfo()
-            .addKeyValue("node", options.getNodeId())
-            .addKeyValue("url", options.member().getUrl())
-            .log("Ready");
-      }
-      loggedReason = null;
-    } else if (nowNs >= nextReadinessLogNs && !Objects.equals(reason, loggedReason)) {
-      nextReadinessLogNs = nowNs + SLOW_START_NS;
-      loggedReason = reason;
-      LOG.atWarn().addKeyValue("reason", reason).log("Not ready");
     }
   }
 
