@@ -31,7 +31,7 @@ public final class ArchiveWriter implements AutoCloseable {
     /** An attempt has failed. The writer repeats it until it is closed. */
     void onRetry(Exception cause);
 
-    /** The run is fenced, and the writer has stopped for good. */
+    /** The run is fenced, and the writer has stopped permanently. */
     void onFenced(ArchiveException cause);
   }
 
@@ -162,7 +162,7 @@ public final class ArchiveWriter implements AutoCloseable {
     return null;
   }
 
-  /** Lets a fence catch up. It looks once a second on another thread, so that no upload waits. */
+  /** Lets a fence catch up. It polls once a second on another thread, so that no upload waits. */
   private void checkStopRequest() throws ArchiveException {
     String key = Keys.getStopRequestKey(run.getHistoryNumber(), run.getNumber());
     if (isStopRequested) {

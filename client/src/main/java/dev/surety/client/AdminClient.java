@@ -431,8 +431,8 @@ public final class AdminClient {
   }
 
   /**
-   * Erases {@code stream} for good, and returns the erasure's status. Every later request for that
-   * name gets 410. Repeating the call is harmless.
+   * Erases {@code stream} permanently, and returns the erasure's status. Every later request for
+   * that name gets 410. Repeating the call is harmless.
    *
    * @param force also discards unprocessed events, unresolved outcomes and pending cleanup calls
    */

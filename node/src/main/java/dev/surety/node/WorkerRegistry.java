@@ -16,7 +16,7 @@ public interface WorkerRegistry {
   /**
    * Registers {@code processors} and completes once every partition has committed the barrier.
    * Fails with an {@link dev.surety.protocol.InvalidInputException} if the registration is refused
-   * for good, and with another exception if the worker should try again. After a {@link
+   * permanently, and with another exception if the worker should try again. After a {@link
    * BarrierTimeoutException}, the worker may be added meanwhile.
    */
   CompletableFuture<Void> registerProcessors(List<ProcessorDefinition> processors);

@@ -62,7 +62,7 @@ public final class InputValidator {
     }
   }
 
-  /** Must precede the encoding of {@code attributes}, which no other method looks into. */
+  /** Must precede the encoding of {@code attributes}, which no other method inspects. */
   public static void validateAttributes(Map<String, String> attributes) {
     long byteCount = 0;
     for (Map.Entry<String, String> attribute : attributes.entrySet()) {

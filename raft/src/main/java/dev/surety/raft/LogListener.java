@@ -35,6 +35,6 @@ public interface LogListener extends EntryListener {
    */
   void loadSnapshot(Path directory, long index) throws IOException;
 
-  /** The replica has stopped for good, for example because its disk cannot be written. */
+  /** The replica has stopped permanently, for example because its disk cannot be written. */
   void onFailure(Throwable cause);
 }

@@ -86,7 +86,7 @@ final class DeliveryExecutor {
         admission.submitTask(new DeliveryTask(delivery, sink, nowMs), nowMs);
       }
     } catch (OutOfMemoryError e) {
-      // A task that is added in part would block its host for good.
+      // A task that is added in part would block its host indefinitely.
       onFatalError.accept("Out of memory while queueing a delivery");
     }
   }

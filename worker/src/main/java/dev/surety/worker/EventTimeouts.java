@@ -50,7 +50,7 @@ final class EventTimeouts {
       try {
         abandonTimedOutEvents(pools, nowMs);
       } catch (OutOfMemoryError e) {
-        // The result may be taken but not queued, and the node would wait for it for good.
+        // The result may be taken but not queued, and the node would wait for it indefinitely.
         onFatalError.accept("Out of memory while reporting a timeout");
       }
     }

@@ -36,7 +36,7 @@ final class GcOverheadLimit {
   private long lastCollectionCount = -1;
 
   /** The consecutive collections after which the heap was exhausted. */
-  private int futileCollectionCount;
+  private int ineffectiveCollectionCount;
 
   private long pauseEndNs;
 
@@ -75,15 +75,15 @@ final class GcOverheadLimit {
     // In this order, the size is never from before the counted collection.
     long count = collectionCount.getAsLong();
     if (!isExhausted()) {
-      futileCollectionCount = 0;
+      ineffectiveCollectionCount = 0;
     } else if (count != lastCollectionCount) {
       pauseEndNs = nowNs + PAUSE_NS;
-      if (++futileCollectionCount == MAX_COLLECTION_COUNT) {
+      if (++ineffectiveCollectionCount == MAX_COLLECTION_COUNT) {
         onFatalError.accept(fatalReason);
       }
     }
     lastCollectionCount = count;
-    return futileCollectionCount > 0 && nowNs - pauseEndNs < 0;
+    return ineffectiveCollectionCount > 0 && nowNs - pauseEndNs < 0;
   }
 
   private boolean isExhausted() {

@@ -90,7 +90,7 @@ final class ProcessorPool {
     return removed;
   }
 
-  /** Call when {@code thread} looks at the queue after it was woken. */
+  /** Call when {@code thread} polls the queue after it was woken. */
   void finishWaking(ProcessorThread thread) {
     hasWakingThread = false;
     thread.consecutiveCount = 0;

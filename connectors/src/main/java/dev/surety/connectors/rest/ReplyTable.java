@@ -79,7 +79,7 @@ record ReplyTable(List<ReplyRule> rules, Optional<JsonPointer> result, boolean a
     };
   }
 
-  /** A rule that looks at the body overrides one that has only statuses. */
+  /** A rule that matches the body overrides one that has only statuses. */
   private List<ReplyRule> listMatches(Call call, ProviderResponse response) {
     List<ReplyRule> matches =
         rules.stream().filter(rule -> rule.matches(response, call.idempotencyKey())).toList();

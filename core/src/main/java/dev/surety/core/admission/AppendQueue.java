@@ -106,7 +106,7 @@ final class AppendQueue {
       return;
     }
     if (waiting.isEmpty()) {
-      if (hasRoom()) {
+      if (hasCapacity()) {
         submitToLog(append, append.arrivalNs);
         return;
       }
@@ -132,7 +132,7 @@ final class AppendQueue {
     return context.batcher().getQueueDelayNs() >= MAX_LOG_DELAY_NS;
   }
 
-  private boolean hasRoom() {
+  private boolean hasCapacity() {
     return pauseEnd == null
         && !isLogDelayed()
         && submittedCostBytes < window.getCostBytes()
@@ -202,7 +202,7 @@ final class AppendQueue {
   }
 
   private void submitWaitingAppends() {
-    while (!waiting.isEmpty() && hasRoom()) {
+    while (!waiting.isEmpty() && hasCapacity()) {
       Append append = pollAppend();
       long nowNs = context.getMonotonicNs();
       drainRate.recordDeparture(append.costBytes, nowNs);

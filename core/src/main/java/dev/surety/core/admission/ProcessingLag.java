@@ -39,7 +39,7 @@ final class ProcessingLag {
   private static final int MAX_LATENESS = MAX_BUCKET_INDEX / BUCKETS_PER_LATE_TIME;
 
   /** A lag has ended after this many intervals without one. */
-  private static final int CALM_INTERVAL_COUNT = 8;
+  private static final int LOW_LAG_INTERVAL_COUNT = 8;
 
   /** The backlog of an outage may grow by this factor while a provider or a worker warms up. */
   private static final int BACKLOG_GROWTH_FACTOR = 2;
@@ -69,7 +69,7 @@ final class ProcessingLag {
   /** A deploy lasts until then, because its events were still getting their outcomes. */
   private long catchUpEndNs = Long.MIN_VALUE;
 
-  private int calmIntervalCount = CALM_INTERVAL_COUNT;
+  private int lowLagIntervalCount = LOW_LAG_INTERVAL_COUNT;
 
   /** The open obligations that an outage or a deploy explains. Up to these, no lag counts. */
   private long toleratedOpenCount;
@@ -159,18 +159,20 @@ final class ProcessingLag {
 
   /** Overload adds at most a second of lag a second. A lag that appears at once is an outage's. */
   private void updateTolerance(double lateness, long openCount) {
-    boolean wasCalm = calmIntervalCount >= CALM_INTERVAL_COUNT;
+    boolean hadLowLag = lowLagIntervalCount >= LOW_LAG_INTERVAL_COUNT;
     boolean isCatchingUp = OUTCOMES_PER_DEPLOY_OUTCOME * deployOutcomeCount > outcomeCount;
     if (isCatchingUp) {
       catchUpEndNs = context.getMonotonicNs() + CATCH_UP_GAP_NS;
     }
-    if (isCatchingUp || (wasCalm && lateness == MAX_LATENESS)) {
+    if (isCatchingUp || (hadLowLag && lateness == MAX_LATENESS)) {
       toleratedOpenCount = BACKLOG_GROWTH_FACTOR * openCount;
-    } else if (wasCalm && context.getMonotonicNs() >= catchUpEndNs) {
+    } else if (hadLowLag && context.getMonotonicNs() >= catchUpEndNs) {
       toleratedOpenCount = 0;
     }
-    calmIntervalCount =
-        lateness > 1 || isCatchingUp ? 0 : Math.min(calmIntervalCount + 1, CALM_INTERVAL_COUNT);
+    lowLagIntervalCount =
+        lateness > 1 || isCatchingUp
+            ? 0
+            : Math.min(lowLagIntervalCount + 1, LOW_LAG_INTERVAL_COUNT);
   }
 
   private double computeLateness() {

@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  * Decides membership, placement and leadership from the observed status, without I/O or a clock.
  *
  * <p>Every node runs one on the same gossiped measurements, and takes only the actions that are its
- * own. So no decision about a sick node depends on that node, not even if it leads the metadata
- * group. Safety depends on none of them. Not thread-safe. See journal/cluster-control.md.
+ * own. So no decision about an unhealthy node depends on that node, not even if it leads the
+ * metadata group. Safety depends on none of them. Not thread-safe. See journal/cluster-control.md.
  */
 public final class ClusterController {
   /** The time between two calls of {@link #reconcile}. */
@@ -52,7 +52,7 @@ public final class ClusterController {
       return join.planJoin(metadata, observed);
     }
     providers.compareCalls(observed.getNode(nodeId), observed.listOtherNodes(nodeId));
-    health.judgeNodes(metadata, observed, stepNs, observedNs);
+    health.evaluateNodes(metadata, observed, stepNs, observedNs);
     loads.sampleLoads(metadata.getPartitionsCount(), observed, nowNs);
     List<ControlAction> actions = new ArrayList<>(join.checkMembership(metadata, observed));
     actions.addAll(leaders.planLeaders(metadata, observed, observedNs));
@@ -75,8 +75,8 @@ public final class ClusterController {
     return leaders.isHandOverPending();
   }
 
-  /** Returns by node id why each reachable but sick node should lead nothing. */
-  public Map<String, String> getSickReasons() {
-    return health.getSickReasons();
+  /** Returns by node id why each reachable but unhealthy node should lead nothing. */
+  public Map<String, String> getUnhealthyReasons() {
+    return health.getUnhealthyReasons();
   }
 }

@@ -12,9 +12,9 @@ import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 
 /**
- * Judges each node by its response time: the round trip that most of its peers measure, plus the
+ * Evaluates each node by its response time: the round trip that most of its peers measure, plus the
  * stall of its event loops and the sync of its log. A node is slow only in comparison with the
- * others, so a slow network or a load that affects all of them makes none sick. While only its
+ * others, so a slow network or a load that affects all of them makes none unhealthy. While only its
  * event loops stall, its commit time counts too.
  */
 final class HealthTracker {
@@ -26,7 +26,7 @@ final class HealthTracker {
    */
   private static final int MIN_STARVED_STALL_MS = 10;
 
-  /** So that one window with slow commits makes no node sick. */
+  /** So that one window with slow commits makes no node unhealthy. */
   private static final int MAX_SCORED_COMMIT_MS = 150;
 
   /** The integral of a slow node's response time: 400 ms for 0.75 s, or 100 ms for 3 s. */
@@ -55,20 +55,20 @@ final class HealthTracker {
     long bootId;
     double score;
     String slowness = "";
-    String sickReason = "";
-    long sickSinceNs;
+    String unhealthyReason = "";
+    long unhealthySinceNs;
     long timeWithoutLeaderNs;
     long timeWithoutWorkerNs;
     Set<String> missingProcessorIds = Set.of();
     long probationNs = RECOVERY_NS;
-    long relapseEndNs;
+    long recurrenceWindowEndNs;
     long probationEndNs = Long.MAX_VALUE;
   }
 
   private final Map<String, Health> nodes = new HashMap<>();
   private final CommitWindows commits = new CommitWindows();
 
-  void judgeNodes(ClusterMetadata metadata, ObservedStatus observed, long stepNs, long nowNs) {
+  void evaluateNodes(ClusterMetadata metadata, ObservedStatus observed, long stepNs, long nowNs) {
     Map<String, Integer> responsesMs = new HashMap<>();
     observed
         .nodes()
@@ -105,25 +105,25 @@ final class HealthTracker {
       health.missingProcessorIds = coverage.listMissingProcessorIds(id);
       boolean lacksWorker = isContinuing && !health.missingProcessorIds.isEmpty();
       health.timeWithoutWorkerNs = lacksWorker ? health.timeWithoutWorkerNs + stepNs : 0;
-      if (health.sickReason.isEmpty()) {
-        health.sickSinceNs = nowNs;
+      if (health.unhealthyReason.isEmpty()) {
+        health.unhealthySinceNs = nowNs;
       }
-      health.sickReason =
+      health.unhealthyReason =
           health.slowness.isEmpty() ? findReportedFault(node, health) : health.slowness;
-      if (!isContinuing || !health.sickReason.isEmpty()) {
+      if (!isContinuing || !health.unhealthyReason.isEmpty()) {
         health.probationEndNs =
-            nowNs + (nowNs < health.relapseEndNs ? health.probationNs : RECOVERY_NS);
+            nowNs + (nowNs < health.recurrenceWindowEndNs ? health.probationNs : RECOVERY_NS);
       }
     }
   }
 
   boolean isUnhealthy(String nodeId) {
-    return !getHealth(nodeId).sickReason.isEmpty();
+    return !getHealth(nodeId).unhealthyReason.isEmpty();
   }
 
-  /** Returns zero for a node that is not sick. */
-  long getSickDurationNs(String nodeId, long nowNs) {
-    return isUnhealthy(nodeId) ? nowNs - getHealth(nodeId).sickSinceNs : 0;
+  /** Returns zero for a node that is not unhealthy. */
+  long getUnhealthyDurationNs(String nodeId, long nowNs) {
+    return isUnhealthy(nodeId) ? nowNs - getHealth(nodeId).unhealthySinceNs : 0;
   }
 
   /** Whether the node has been healthy for long enough to get more leaders. */
@@ -134,10 +134,10 @@ final class HealthTracker {
         && health.missingProcessorIds.isEmpty();
   }
 
-  Map<String, String> getSickReasons() {
+  Map<String, String> getUnhealthyReasons() {
     return nodes.keySet().stream()
         .filter(this::isUnhealthy)
-        .collect(Collectors.toUnmodifiableMap(id -> id, id -> getHealth(id).sickReason));
+        .collect(Collectors.toUnmodifiableMap(id -> id, id -> getHealth(id).unhealthyReason));
   }
 
   private Health getHealth(String nodeId) {
@@ -174,11 +174,11 @@ final class HealthTracker {
     } else if (health.score == SICK_SCORE && isSlow) {
       if (health.slowness.isEmpty()) {
         health.probationNs =
-            nowNs < health.relapseEndNs
+            nowNs < health.recurrenceWindowEndNs
                 ? Math.min(2 * health.probationNs, MAX_PROBATION_NS)
                 : RECOVERY_NS;
       }
-      health.relapseEndNs = nowNs + health.probationNs + MAX_PROBATION_NS;
+      health.recurrenceWindowEndNs = nowNs + health.probationNs + MAX_PROBATION_NS;
       health.slowness =
           respondsSlowly
               ? describeSlowness(node.getSignals(), responseMs, response.typicalMs())
@@ -199,7 +199,7 @@ final class HealthTracker {
     return new Comparison(ownMs, othersMs.length == 0 ? ownMs : othersMs[othersMs.length / 2]);
   }
 
-  /** Returns the lower median, so that one sick observer of two accuses nobody. */
+  /** Returns the lower median, so that one unhealthy observer of two marks no other node. */
   private static int computeRoundTripMs(String nodeId, ObservedStatus observed) {
     int[] roundTripsMs =
         observed.nodes().values().stream()

@@ -27,7 +27,7 @@ import java.util.stream.Stream;
  * constant.
  */
 final class LeaderPlanner {
-  /** A sick leader has one run of its controller to hand over, which loses no proposal. */
+  /** An unhealthy leader has one run of its controller to hand over, which loses no proposal. */
   private static final long HAND_OVER_NS = ClusterController.INTERVAL.toNanos();
 
   private static final long RETRY_NS = TimeUnit.MILLISECONDS.toNanos(300);
@@ -70,7 +70,7 @@ final class LeaderPlanner {
   List<ControlAction> planLeaders(ClusterMetadata metadata, ObservedStatus observed, long nowNs) {
     commits.recordStatus(metadata, observed, nowNs);
     var plan = new Plan(metadata, observed, nowNs);
-    Groups.listGroups(metadata).forEach(plan::replaceUnfitLeader);
+    Groups.listGroups(metadata).forEach(plan::replaceIneligibleLeader);
     plan.balanceLeaders();
     isHandOverPending =
         plan.hasSuccessor || Groups.listGroups(metadata).stream().anyMatch(plan::needsOwnVote);
@@ -105,7 +105,7 @@ final class LeaderPlanner {
           .forEach((group, id) -> nodeLoads.merge(id, loads.getWeight(group), Integer::sum));
     }
 
-    void replaceUnfitLeader(int group) {
+    void replaceIneligibleLeader(int group) {
       String leaderId = observed.leaderIds().get(group);
       List<String> finalIds = Groups.getFinalIds(Groups.getPlacement(metadata, group));
       if (leaderId == null || (isFit(leaderId, group) && finalIds.contains(leaderId))) {
@@ -130,7 +130,7 @@ final class LeaderPlanner {
         hasSuccessor = true;
         addAttempt(group, new ControlAction.TransferLeadership(group, successorId));
       } else if (successorId.equals(nodeId)
-          && health.getSickDurationNs(leaderId, nowNs) >= HAND_OVER_NS
+          && health.getUnhealthyDurationNs(leaderId, nowNs) >= HAND_OVER_NS
           && Objects.requireNonNull(observed.findReplica(nodeId, group))
               .getLeaderId()
               .equals(leaderId)) {

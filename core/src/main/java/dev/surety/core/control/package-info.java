@@ -2,8 +2,8 @@
  * Decides membership, placement and leadership. {@link ClusterController} is the entry point, and
  * the constants of each class below have the thresholds.
  *
- * <p>A sick node loses the leadership of every group that has a healthy replica, and keeps its
- * replicas. A node is sick in these cases:
+ * <p>An unhealthy node loses the leadership of every group that has a healthy replica, and keeps
+ * its replicas. A node is unhealthy in these cases:
  *
  * <ul>
  *   <li>Its response time is at least 100 ms and four times that of the others ({@code

@@ -43,7 +43,7 @@ public final class Dispatcher {
   private int firstQueueIndex;
 
   /**
-   * @param onCommitSubmitted hears a commit's stream and outputs before the commit is proposed
+   * @param onCommitSubmitted receives a commit's stream and outputs before the commit is proposed
    */
   public Dispatcher(
       LeaderContext context, BiConsumer<String, List<EventOutput>> onCommitSubmitted) {

@@ -11,7 +11,7 @@ import dev.surety.protocol.Sender;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Adds attempts to an obligation, and keeps their list short without forgetting a doubt. */
+/** Adds attempts to an obligation, and keeps their list short without dropping an open one. */
 public final class Attempts {
   private static final int MAX_LISTED_COUNT = 8;
 
@@ -27,7 +27,7 @@ public final class Attempts {
    * Returns {@code obligation} with an open attempt that stands for any that a forced recovery at
    * {@code recoveredAtMs} has forgotten. Their senders stopped before the recovery.
    */
-  public static OpenObligation assumeForgottenAttempt(
+  public static OpenObligation assumeUnrecordedAttempt(
       OpenObligation obligation, ProviderDefinition provider, long recoveredAtMs) {
     OpenObligation.Builder result =
         addAttempt(

@@ -57,7 +57,7 @@ public final class RecoveryHistory {
    * Whether the node got a replica by a move that a restore in {@code next} has forgotten. The
    * group did not wait for that replica, and has used its terms and indexes again.
    */
-  public static boolean hasForgottenReplica(
+  public static boolean hasUnrecordedReplica(
       String nodeId, ClusterMetadata own, ClusterMetadata next, Predicate<Integer> isStored) {
     if (next.getRestoreCount() <= own.getRestoreCount()) {
       return false;

@@ -86,7 +86,7 @@ final class RolloutRules {
     }
   }
 
-  /** Also forgets an earlier promotion. */
+  /** Also clears an earlier promotion. */
   static void removeRollout(ClusterConfiguration.Builder configuration, String id) {
     Rollout rollout = Rollouts.findRollout(configuration, id);
     if (rollout != null) {

@@ -266,7 +266,7 @@ public final class EffectApplier {
         || (stream.state.isApplying(Rule.FINAL_DOUBTS)
             && ((EffectRules.isDoubtFinal(obligation, provider.getContract(), lapsed)
                     && !RestoreAttempts.hasOpenAttempt(obligation))
-                || RestoreAttempts.isWithheldForGood(
+                || RestoreAttempts.isPermanentlyBlocked(
                     obligation, provider.getContract(), stream.now, lapsed)));
   }
 

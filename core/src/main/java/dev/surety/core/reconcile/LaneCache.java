@@ -86,7 +86,7 @@ final class LaneCache {
   }
 
   /** Returns whether a lane for {@code head} can be added, after any eviction that this needs. */
-  boolean tryMakeRoom(LaneHead head, Replacement replacement) {
+  boolean tryFreeCapacity(LaneHead head, Replacement replacement) {
     while (totalCost >= getCapacity() && !tryGrow()) {
       Lane victim = findVictim(head, replacement);
       if (victim == null) {

@@ -77,7 +77,7 @@ final class LaneLoader {
       if (context.isBeyondHorizon(head.getDueAtMs())) {
         return true;
       }
-      if (!lanes.tryMakeRoom(head, replacement)) {
+      if (!lanes.tryFreeCapacity(head, replacement)) {
         return false;
       }
       lane = lanes.addLane(head);
@@ -131,7 +131,7 @@ final class LaneLoader {
   private boolean isStillBlocked(IndexCursor cursor) {
     LaneHead head = cursor.blockedHead;
     if (head == null
-        || lanes.tryMakeRoom(head, Replacement.EXPIRED)
+        || lanes.tryFreeCapacity(head, Replacement.EXPIRED)
         || lanes.isOfScatteredStream(head)) {
       return false;
     }

@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * open-obligation index.
  */
 public final class Reconciler {
-  /** Lanes that one call looks at, before other work gets a turn. */
+  /** Lanes that one call reconciles, before other work gets a turn. */
   private static final int LANE_BUDGET = 512;
 
   /** The same for the payloads that it reads. */
@@ -105,7 +105,7 @@ public final class Reconciler {
     }
   }
 
-  /** Looks at marked lanes. Returns whether it stopped only to give other work a turn. */
+  /** Reconciles marked lanes. Returns whether it stopped only to give other work a turn. */
   public boolean reconcileLanes() {
     if (!context.barrier().allowsCalls()) {
       return false;
@@ -229,7 +229,7 @@ public final class Reconciler {
             0,
             stream,
             request.getTarget());
-    if (cached == null && !lanes.tryMakeRoom(head, LaneCache.Replacement.ANY)) {
+    if (cached == null && !lanes.tryFreeCapacity(head, LaneCache.Replacement.ANY)) {
       return;
     }
     Lane lane = cached != null ? cached : lanes.addLane(head);

@@ -75,7 +75,7 @@ final class RetentionScanner {
       if (lanes.findLane(head) != null || !isRetentionEnding(head)) {
         continue;
       }
-      if (!lanes.tryMakeRoom(head, LaneCache.Replacement.SLEEPING)) {
+      if (!lanes.tryFreeCapacity(head, LaneCache.Replacement.SLEEPING)) {
         context.scheduleAfter(BLOCKED_INTERVAL_MS, () -> readPage(prefix, entry.key(), onPassEnd));
         return;
       }

@@ -63,7 +63,7 @@ public final class CredentialHistory {
    * Returns the fingerprint to which a forgotten attempt pins {@code stored}, or 0 if it is
    * unknown. {@code stored} must not account for the recovery yet.
    */
-  public static long getForgottenFingerprint(PartitionState state, OpenObligation stored) {
+  public static long getRestoredFingerprint(PartitionState state, OpenObligation stored) {
     long pinned = EffectRules.getPinnedFingerprint(stored);
     int firstCount = lacksFingerprint(state, stored) ? 0 : stored.getRecoveryCount();
     List<Long> recorded = listEarlierFingerprints(state, stored, firstCount);

@@ -75,7 +75,7 @@ public final class RestoreAttempts {
     // The attempt must not lapse while its key window is still open.
     long startedAtMs = Math.max(recoveredAtMs, earliestMs);
     OpenObligation.Builder result =
-        Attempts.assumeForgottenAttempt(obligation, provider, startedAtMs).toBuilder();
+        Attempts.assumeUnrecordedAttempt(obligation, provider, startedAtMs).toBuilder();
     if (!obligation.hasKeyWindowOpenedAtMs()) {
       result.setKeyWindowOpenedAtMs(earliestMs);
     }
@@ -160,7 +160,7 @@ public final class RestoreAttempts {
    * forgotten request can still arrive. Waiting for doubt_timeout would cost its lane's key
    * windows.
    */
-  public static boolean isWithheldForGood(
+  public static boolean isPermanentlyBlocked(
       OpenObligation obligation,
       Contract contract,
       TimeRange now,

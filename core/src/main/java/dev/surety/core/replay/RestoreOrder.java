@@ -97,14 +97,14 @@ public final class RestoreOrder {
 
   /** Whether a record that is not written yet can have preceded {@code source}. */
   private boolean hasPendingWork(ProcessorDefinition processor, long offset, StreamRecord source) {
-    if (EventFilter.hasOutcomeProcessor(state.getConfiguration()) && hasForgottenObligation()) {
+    if (EventFilter.hasOutcomeProcessor(state.getConfiguration()) && hasRestoredObligation()) {
       return true;
     }
     for (ProcessorDefinition other : state.getConfiguration().getProcessorsList()) {
       String id = other.getId();
       boolean isOrdered =
           id.equals(processor.getId()) || id.equals(RestoreLineage.getWriterId(source));
-      if (hasForgottenTimer(id, source) || (!isOrdered && hasForgottenBacklog(id, offset))) {
+      if (hasRestoredTimer(id, source) || (!isOrdered && hasRestoredBacklog(id, offset))) {
         return true;
       }
     }
@@ -116,13 +116,13 @@ public final class RestoreOrder {
         .anyMatch(processor -> EventFilter.matches(processor, record));
   }
 
-  private boolean hasForgottenBacklog(String processorId, long endOffset) {
+  private boolean hasRestoredBacklog(String processorId, long endOffset) {
     Checkpoint checkpoint = stream.findCheckpoint(processorId);
     return checkpoint != null
         && checkpoint.getCursor() < Math.min(checkpoint.getPendingEnd(), endOffset);
   }
 
-  private boolean hasForgottenObligation() {
+  private boolean hasRestoredObligation() {
     if (stream.getOpenObligationCount() > MAX_ENTRY_COUNT) {
       return true;
     }
@@ -132,7 +132,7 @@ public final class RestoreOrder {
         .anyMatch(record -> RestoredDoubts.mayRepeatWork(state, record.getRecoveryCount()));
   }
 
-  private boolean hasForgottenTimer(String processorId, StreamRecord source) {
+  private boolean hasRestoredTimer(String processorId, StreamRecord source) {
     var timers =
         listEntries(stream.keys.createKey(Table.TIMERS, processorId, ""), PendingTimer.parser());
     return timers.size() == MAX_ENTRY_COUNT

@@ -71,11 +71,11 @@ public final class RestoredDoubts {
     ProviderDefinition provider = state.getProvider(stored);
     OpenObligation accounted =
         state.isApplyingUnversionedEntry()
-            ? Attempts.assumeForgottenAttempt(
+            ? Attempts.assumeUnrecordedAttempt(
                 stored, provider, state.getHeader().getRecoveredAtMs())
             : RestoreAttempts.addDoubt(stored, provider, state.getHeader().getRecoveredAtMs());
     OpenObligation.Builder result = accounted.toBuilder().setRecoveryCount(recoveryCount);
-    long fingerprint = CredentialHistory.getForgottenFingerprint(state, stored);
+    long fingerprint = CredentialHistory.getRestoredFingerprint(state, stored);
     return (fingerprint == 0 ? result : result.setCredentialFingerprint(fingerprint)).build();
   }
 }

@@ -156,7 +156,10 @@ public final class RerunApplier {
         .setKeyScanNumber(checkpoint.getKeyScanNumber() + 1);
   }
 
-  /** Moves the cursor back to the backlog, which the scan has read without using up its turn. */
+  /**
+   * Moves the cursor back to the backlog, which the scan has read but which awaits its first
+   * delivery.
+   */
   private static Checkpoint.Builder endKeyScan(Checkpoint.Builder checkpoint) {
     return checkpoint
         .setRebuildRequired(true)

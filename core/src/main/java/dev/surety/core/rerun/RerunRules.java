@@ -94,7 +94,7 @@ public final class RerunRules {
             .getStartOffset();
   }
 
-  /** Returns the first offset that has not had its turn. */
+  /** Returns the first offset that awaits its first delivery. */
   public long getEndOffset() {
     Checkpoint checkpoint = stream.findCheckpoint(processorId);
     long endOffset = stream.getAbsenceOffset(processorId);

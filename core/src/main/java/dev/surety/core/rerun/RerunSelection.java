@@ -45,7 +45,7 @@ public final class RerunSelection {
     return offset >= checkpoint.getRebuildUntilOffset() && !isInKeyScan();
   }
 
-  /** Whether the output of the event is needed although it has had its turn. */
+  /** Whether the output of the event is needed although it has had its first delivery. */
   public boolean requiresOutput(long offset) {
     return scanning || isPending(offset);
   }

@@ -12,8 +12,9 @@ import dev.surety.protocol.StreamRecord;
 import java.util.function.LongFunction;
 
 /**
- * Searches a stream for the follow-up of an outcome that had its turn before feature version 2, and
- * so is not marked by {@link ReplacedOutcomes}. Only a leader does this, for a rerun's page.
+ * Searches a stream for the follow-up of an outcome that had its first delivery before feature
+ * version 2, and so is not marked by {@link ReplacedOutcomes}. Only a leader does this, for a
+ * rerun's page.
  *
  * @param readRecord returns the record at an offset, and counts it against the page
  */
@@ -29,7 +30,7 @@ public record UnmarkedFollowUps(
    * Whether the processor may have followed up the outcome of the settled obligation at {@code
    * firstOffset}, or of one of its copies.
    *
-   * @param endOffset the first offset that has not had its turn
+   * @param endOffset the first offset that awaits its first delivery
    */
   public boolean mayExist(long firstOffset, long endOffset) {
     for (long offset = firstOffset; ; ) {

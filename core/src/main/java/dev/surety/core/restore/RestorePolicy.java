@@ -67,7 +67,8 @@ public record RestorePolicy(int lossyCount, long recoveredAtMs) {
         .clearAcceptanceInDoubt()
         .clearRefusal()
         .clearCredentialFingerprint();
-    OpenObligation doubt = Attempts.assumeForgottenAttempt(result.build(), provider, recoveredAtMs);
+    OpenObligation doubt =
+        Attempts.assumeUnrecordedAttempt(result.build(), provider, recoveredAtMs);
     return Attempts.startDoubt(doubt.toBuilder(), recoveredAtMs).build();
   }
 

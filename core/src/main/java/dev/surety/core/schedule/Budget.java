@@ -243,7 +243,7 @@ final class Budget extends TimerQueue.Element {
           startNs, count, limit.ratePerSecond(), getStartsPerSecond(), nowNs);
     }
     if (report.getRetryAfterUs() > 0 && report.getProviderVersion() >= minRetryAfterVersion) {
-      // A new issuer hears of the pause, but not of its cause.
+      // A new issuer receives the pause, but not its cause.
       if (!isThrottled() && !report.getKeepsRate()) {
         adaptiveRate.recordThrottled(nowNs, 0, limit.ratePerSecond(), getStartsPerSecond(), nowNs);
       }

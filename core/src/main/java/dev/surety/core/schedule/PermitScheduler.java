@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * shortly before their use, and a blocked scope does not block the others.
  *
  * <p>A stream that holds its share of a scope's permits has no turn there. It holds a permit, whose
- * call ends, and a stream without one always has a turn. So no waiter can circle without a call.
+ * call ends, and a stream without one always has a turn. So no waiter can cycle through the queues
+ * without a call.
  */
 final class PermitScheduler {
   /** Waiters that one dispatch moves before the node's other callers get a turn. */

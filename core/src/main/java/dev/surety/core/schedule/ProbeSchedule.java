@@ -42,7 +42,7 @@ final class ProbeSchedule {
         dueNs + Math.clamp((dueNs - faultStartNs) / AGE_DIVISOR, MIN_INTERVAL_NS, MAX_INTERVAL_NS);
   }
 
-  /** Returns the time from which a fault that nobody probes may be forgotten. */
+  /** Returns the time from which a fault that has no probes may be discarded. */
   long getIdleNs() {
     return getNotBeforeNs() + RETENTION_NS;
   }

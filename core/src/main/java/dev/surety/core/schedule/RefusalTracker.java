@@ -13,7 +13,7 @@ public final class RefusalTracker implements RefusalLog {
   /** A correction reaches a provider's servers one by one, and the others still refuse. */
   private static final long RECOVERY_PERIOD_NS = 30 * Timing.SECOND_NS;
 
-  /** Forgetting a scope only delays the failure of its invalid obligations. */
+  /** Evicting a scope only delays the failure of its invalid obligations. */
   private static final long RETENTION_NS = 3_600 * Timing.SECOND_NS;
 
   private static final int MAX_SCOPE_COUNT = 16_384;

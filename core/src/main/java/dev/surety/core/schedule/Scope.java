@@ -391,7 +391,7 @@ final class Scope extends TimerQueue.Element {
     return parent != null && prefetching && nowNs - lastUseNs >= PREFETCH_RETENTION_NS;
   }
 
-  /** Returns whether forgetting this scope loses nothing. */
+  /** Returns whether removing this scope loses nothing. */
   boolean isRemovable(long nowNs) {
     return children.isEmpty()
         && !dirty
@@ -421,7 +421,7 @@ final class Scope extends TimerQueue.Element {
     };
   }
 
-  /** Judges by this node's calls alone. */
+  /** Decides by this node's calls alone. */
   WaitReason getLimitReason(String stream, long nowNs) {
     return limit.hasRate()
             && getHeadroom() > 0

@@ -3,7 +3,7 @@ package dev.surety.core.state;
 import dev.surety.protocol.OpenObligation;
 
 /**
- * Hears what a command changed, so that the leader can look at it soon. These are only hints: a
+ * Receives what a command changed, so that the leader can process it soon. These are only hints: a
  * rescan of the indexes repairs a lost one. An observer must not read or change the state.
  */
 public interface StateObserver {

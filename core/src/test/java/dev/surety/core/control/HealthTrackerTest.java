@@ -34,15 +34,15 @@ class HealthTrackerTest {
   private long nowNs;
 
   @Test
-  void nodeThatAloneHasNoWorkerOfTheRegisteredVersionIsSick() {
+  void nodeThatAloneHasNoWorkerOfTheRegisteredVersionIsUnhealthy() {
     workerVersions = Map.of("c", 2);
     observeFor(10, "a", "a");
-    assertThat(tracker.getSickReasons()).containsOnlyKeys("b");
-    assertThat(tracker.getSickReasons().get("b")).contains("billing");
+    assertThat(tracker.getUnhealthyReasons()).containsOnlyKeys("b");
+    assertThat(tracker.getUnhealthyReasons().get("b")).contains("billing");
 
     workerVersions = Map.of("b", 1, "c", 2);
     observeFor(10, "a", "a");
-    assertThat(tracker.getSickReasons()).containsOnlyKeys("b");
+    assertThat(tracker.getUnhealthyReasons()).containsOnlyKeys("b");
 
     workerVersions = Map.of("b", 2, "c", 2);
     observeFor(6, "a", "a");
@@ -50,14 +50,14 @@ class HealthTrackerTest {
   }
 
   @Test
-  void deployMakesNoNodeSickButOneWithoutAWorkerGetsNoLeader() {
+  void deployMakesNoNodeUnhealthyButOneWithoutAWorkerGetsNoLeader() {
     observeFor(60, "a", "a");
     assertThat(tracker.isSteady("b", nowNs)).isTrue();
 
     workerVersions = Map.of("c", 2);
     observeFor(1, "a", "a");
 
-    assertThat(tracker.getSickReasons()).isEmpty();
+    assertThat(tracker.getUnhealthyReasons()).isEmpty();
     assertThat(tracker.isSteady("b", nowNs)).isFalse();
   }
 
@@ -72,59 +72,59 @@ class HealthTrackerTest {
   }
 
   @Test
-  void nodeThatAloneCannotReachTheMetadataLeaderIsSick() {
+  void nodeThatAloneCannotReachTheMetadataLeaderIsUnhealthy() {
     observeFor(10, "", "a");
-    assertThat(tracker.getSickReasons()).containsOnlyKeys("b");
+    assertThat(tracker.getUnhealthyReasons()).containsOnlyKeys("b");
 
     observeFor(1, "a", "a");
-    assertThat(tracker.getSickReasons()).isEmpty();
+    assertThat(tracker.getUnhealthyReasons()).isEmpty();
   }
 
   @Test
-  void electionMakesNoNodeSick() {
+  void electionMakesNoNodeUnhealthy() {
     observeFor(2, "", "a");
-    assertThat(tracker.getSickReasons()).isEmpty();
+    assertThat(tracker.getUnhealthyReasons()).isEmpty();
 
     observeFor(60, "", "");
     observeFor(2, "", "c");
-    assertThat(tracker.getSickReasons()).isEmpty();
+    assertThat(tracker.getUnhealthyReasons()).isEmpty();
   }
 
   @Test
-  void nodeThatIsStarvedOfCpuIsSick() {
+  void nodeThatIsStarvedOfCpuIsUnhealthy() {
     observeCommits(/* stallMsOfB= */ 60, /* otherCommitMs= */ 5);
 
-    assertThat(tracker.getSickReasons()).containsOnlyKeys("b");
+    assertThat(tracker.getUnhealthyReasons()).containsOnlyKeys("b");
   }
 
   @Test
-  void busyNodeWithSlowCommitsIsNotSick() {
+  void busyNodeWithSlowCommitsIsNotUnhealthy() {
     observeCommits(/* stallMsOfB= */ 0, /* otherCommitMs= */ 5);
 
-    assertThat(tracker.getSickReasons()).isEmpty();
+    assertThat(tracker.getUnhealthyReasons()).isEmpty();
   }
 
   @Test
-  void overloadOfAllNodesMakesNoneSick() {
+  void overloadOfAllNodesMakesNoneUnhealthy() {
     observeCommits(/* stallMsOfB= */ 60, /* otherCommitMs= */ 1_000);
 
-    assertThat(tracker.getSickReasons()).isEmpty();
+    assertThat(tracker.getUnhealthyReasons()).isEmpty();
   }
 
   @Test
-  void onlyActiveLeaderIsNotSickForASlownessOfAllNodes() {
+  void onlyActiveLeaderIsNotUnhealthyForASlownessOfAllNodes() {
     syncMs = 600;
 
     observeCommits(/* stallMsOfB= */ 60, /* otherCommitMs= */ 0);
 
-    assertThat(tracker.getSickReasons()).isEmpty();
+    assertThat(tracker.getUnhealthyReasons()).isEmpty();
   }
 
   @Test
-  void onlyActiveLeaderThatIsStarvedOfCpuIsSick() {
+  void onlyActiveLeaderThatIsStarvedOfCpuIsUnhealthy() {
     observeCommits(/* stallMsOfB= */ 60, /* otherCommitMs= */ 0);
 
-    assertThat(tracker.getSickReasons()).containsOnlyKeys("b");
+    assertThat(tracker.getUnhealthyReasons()).containsOnlyKeys("b");
   }
 
   private void observeCommits(int stallMsOfB, long otherCommitMs) {
@@ -134,7 +134,7 @@ class HealthTrackerTest {
       nodes.put("b", createLeaderStatus("b", step, stallMsOfB, /* commitMs= */ 2_000));
       nodes.put("c", createLeaderStatus("c", step, /* stallMs= */ 1, otherCommitMs));
       nowNs += STEP_NS;
-      tracker.judgeNodes(METADATA, new ObservedStatus(nodes, Map.of()), STEP_NS, nowNs);
+      tracker.evaluateNodes(METADATA, new ObservedStatus(nodes, Map.of()), STEP_NS, nowNs);
     }
   }
 
@@ -169,7 +169,7 @@ class HealthTrackerTest {
                         .build()));
     for (int step = 0; step < 10 * seconds; step++) {
       nowNs += STEP_NS;
-      tracker.judgeNodes(METADATA, new ObservedStatus(nodes, Map.of()), STEP_NS, nowNs);
+      tracker.evaluateNodes(METADATA, new ObservedStatus(nodes, Map.of()), STEP_NS, nowNs);
     }
   }
 }

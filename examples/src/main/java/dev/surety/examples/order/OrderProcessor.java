@@ -26,7 +26,7 @@ public final class OrderProcessor implements Processor {
   static final String ID = "order";
   static final String OPERATIONS_CHANNEL = "C0BILLING";
 
-  /** Each key describes one order for good, so it can keep the fields of another release. */
+  /** Each key describes one order permanently, so it can keep the fields of another release. */
   static final StateKey<Progress> PROGRESS =
       StateKey.of("order", Progress.class).withStableIdentity("", "order");
 

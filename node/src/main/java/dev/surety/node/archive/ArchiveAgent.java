@@ -232,7 +232,7 @@ public final class ArchiveAgent implements AutoCloseable {
       }
       if (uploaders.containsKey(Groups.METADATA)) {
         controller.runPending(
-            status, session == null ? null : session.history(), clock.getWallMs());
+            status, session == null ? null : session.getHistory(), clock.getWallMs());
       }
       return describeProgress();
     }
@@ -302,7 +302,7 @@ public final class ArchiveAgent implements AutoCloseable {
         uploader.runPending(joined, configuration, clock.getWallMs());
       }
       if (isRequested) {
-        joined.writer().requestUpload();
+        joined.getWriter().requestUpload();
       }
     }
 

@@ -43,15 +43,15 @@ final class ArchiveSession implements ArchiveWriter.Listener, AutoCloseable {
     writer = archive.startWriter(history, run, this);
   }
 
-  Archive archive() {
+  Archive getArchive() {
     return archive;
   }
 
-  History history() {
+  History getHistory() {
     return history;
   }
 
-  ArchiveWriter writer() {
+  ArchiveWriter getWriter() {
     return writer;
   }
 

@@ -114,8 +114,8 @@ final class ErasureUploader {
   private long addLists(
       ArchiveSession session, PurgedReplica partition, long knownCount, long archivedIndex)
       throws IOException, InterruptedException, ExecutionException {
-    ErasureLists lists = session.archive().getErasureLists();
-    long count = knownCount < 0 ? lists.readLastNumber(session.history(), group) : knownCount;
+    ErasureLists lists = session.getArchive().getErasureLists();
+    long count = knownCount < 0 ? lists.readLastNumber(session.getHistory(), group) : knownCount;
     while (true) {
       List<Erasure> erasures =
           partition.listErasures(count + 1, MAX_LIST_SIZE).get().stream()
@@ -126,7 +126,7 @@ final class ErasureUploader {
       }
       count += erasures.size();
       ErasurePage page = ErasurePage.newBuilder().addAllErasures(erasures).build();
-      lists.addList(session.history(), group, count, page.toByteString());
+      lists.addList(session.getHistory(), group, count, page.toByteString());
     }
   }
 }

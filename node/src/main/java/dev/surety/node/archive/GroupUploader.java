@@ -140,7 +140,7 @@ final class GroupUploader {
     }
     if (!entries.isEmpty()) {
       Batch batch = createBatch(entries, session.getIndexOffset(group));
-      if (!session.writer().offerBatch(group, batch)) {
+      if (!session.getWriter().offerBatch(group, batch)) {
         return false; // The writer's queue is full, so the next pass offers the same entries.
       }
       nextIndex = entries.lastIndex() + 1;
@@ -174,8 +174,8 @@ final class GroupUploader {
       long purgeNumber = erasures.getPurgeNumber(settings);
       Base base = baseTask.pollResult(() -> uploadBase(session, purgeNumber));
       if (base != null) {
-        session.writer().markArchived(group, base.getIndex());
-        session.writer().requestUpload();
+        session.getWriter().markArchived(group, base.getIndex());
+        session.getWriter().requestUpload();
         if (base.getIndex() - session.getIndexOffset(group) >= gapEndIndex) {
           gapEndIndex = -1;
         }
@@ -233,7 +233,7 @@ final class GroupUploader {
       gapEndIndex = deliveredIndex;
       nextIndex = deliveredIndex + 1;
     } else {
-      session.writer().markArchived(group, result.cutIndex() + session.getIndexOffset(group));
+      session.getWriter().markArchived(group, result.cutIndex() + session.getIndexOffset(group));
       nextIndex = result.cutIndex() + 1;
     }
     isUploadRequested = true;

@@ -42,8 +42,8 @@ record LogCheck(ArchiveSession session, int group, ReplicatedLog log, MetadataSe
       return new Result(-1, 0, null, Verdict.LACKS_DISABLE);
     }
     long offset = session.getIndexOffset(group);
-    Cut cut = session.archive().readCuts(session.history()).get(group);
-    Base base = session.archive().findNewestBase(session.history(), group);
+    Cut cut = session.getArchive().readCuts(session.getHistory()).get(group);
+    Base base = session.getArchive().findNewestBase(session.getHistory(), group);
     // Afterwards, what a later leader has uploaded cannot be among the results above.
     log.awaitReadBarrier().get();
     long deliveredIndex = log.readDelivered(1, 0).get().deliveredIndex();
@@ -58,8 +58,8 @@ record LogCheck(ArchiveSession session, int group, ReplicatedLog log, MetadataSe
 
   /** The mark follows the commit of a disable, so current metadata has that commit. */
   private boolean lacksDisable() throws IOException, InterruptedException, ExecutionException {
-    History history = session.history();
-    return session.archive().isDisabled(history.getNumber())
+    History history = session.getHistory();
+    return session.getArchive().isDisabled(history.getNumber())
         && readMetadata().getArchive().getRequestId().equals(history.getRequestId());
   }
 
@@ -73,14 +73,14 @@ record LogCheck(ArchiveSession session, int group, ReplicatedLog log, MetadataSe
     Batch batch = null;
     // A restored group was created from the entries up to its history's cut.
     long restoredIndex =
-        session.history().getCutsOrDefault(group, Cut.getDefaultInstance()).getIndex();
+        session.getHistory().getCutsOrDefault(group, Cut.getDefaultInstance()).getIndex();
     for (long index = archivedIndex; index > restoredIndex; index--) {
       DeliveredEntries own = log.readDelivered(index - offset, 1).get();
       if (own.firstIndex() != index - offset) {
         return skipComparison();
       }
       if (batch == null || index < batch.getFirstIndex()) {
-        batch = session.archive().findBatch(session.history(), group, index);
+        batch = session.getArchive().findBatch(session.getHistory(), group, index);
       }
       if (batch == null) {
         return skipComparison();

@@ -78,8 +78,8 @@ public final class SnapshotTransfers {
               .setPurgeNumber(purgeNumber)
               .build();
       return session
-          .archive()
-          .uploadBase(session.history(), header, snapshot, /* reusesChunks= */ true);
+          .getArchive()
+          .uploadBase(session.getHistory(), header, snapshot, /* reusesChunks= */ true);
     } finally {
       // After an interrupt the export still runs, and its replica fails if a write does.
       var _ = export.whenComplete((_, _) -> deleteTransfer(transfer));

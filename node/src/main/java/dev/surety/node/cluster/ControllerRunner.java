@@ -41,7 +41,7 @@ public final class ControllerRunner {
   private final Creator creator;
   private final Map<Integer, VoterChange> voterChanges = new HashMap<>();
   private CompletableFuture<?> proposals = IDLE;
-  private Map<String, String> sickReasons = Map.of();
+  private Map<String, String> unhealthyReasons = Map.of();
 
   public ControllerRunner(
       ControllerOptions options,
@@ -97,8 +97,8 @@ public final class ControllerRunner {
         case ControlAction.StopNode(String reason) -> throw new IllegalStateException(reason);
       }
     }
-    logHealthChanges(controller.getSickReasons());
-    health.setConclusions(controller.getStatus(), sickReasons);
+    logHealthChanges(controller.getUnhealthyReasons());
+    health.setControlStatus(controller.getStatus(), unhealthyReasons);
     return delayReason;
   }
 
@@ -132,17 +132,17 @@ public final class ControllerRunner {
   private void logHealthChanges(Map<String, String> nextReasons) {
     nextReasons.forEach(
         (id, reason) -> {
-          if (!sickReasons.containsKey(id)) {
+          if (!unhealthyReasons.containsKey(id)) {
             LOG.atWarn()
                 .addKeyValue("node", id)
                 .addKeyValue("reason", reason)
                 .log("A node is sick");
           }
         });
-    sickReasons.keySet().stream()
+    unhealthyReasons.keySet().stream()
         .filter(id -> !nextReasons.containsKey(id) && view.getStatus(id) != null)
         .forEach(id -> LOG.atInfo().addKeyValue("node", id).log("A node is no longer sick"));
-    sickReasons = nextReasons;
+    unhealthyReasons = nextReasons;
   }
 
   private static void logCommand(MetadataCommand command) {

@@ -135,16 +135,17 @@ public final class MetadataCopy implements AutoCloseable {
    * other}, the metadata of one of them, supersedes its own.
    *
    * @param awaitsRestore the directory is a copy, whose restore would be the latest recovery. Then
-   *     {@code other} prevails only if most of its metadata voters are among {@code divergedIds}
+   *     {@code other} takes precedence only if most of its metadata voters are among {@code
+   *     divergedIds}
    */
   void checkDivergedPeers(
       Set<String> divergedIds,
       ClusterMetadata other,
       Predicate<String> hasOwnHistory,
       boolean awaitsRestore) {
-    boolean mayPrevail = !awaitsRestore || containsMostVoters(divergedIds, other);
+    boolean maySupersede = !awaitsRestore || containsMostVoters(divergedIds, other);
     if (containsMostVoters(divergedIds, published)
-        || (mayPrevail && RecoveryHistory.isSuperseded(published, other, hasOwnHistory))) {
+        || (maySupersede && RecoveryHistory.isSuperseded(published, other, hasOwnHistory))) {
       failures.failNode(
           "Cannot adopt the cluster's metadata",
           new IllegalStateException(

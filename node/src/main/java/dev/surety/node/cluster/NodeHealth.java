@@ -43,7 +43,7 @@ public final class NodeHealth implements StatusService {
   private volatile Supplier<List<ProcessorDefinition>> registeringProcessors = List::of;
   private volatile @Nullable String startupStep = "The node is starting";
   private volatile ControlStatus control = ControlStatus.getDefaultInstance();
-  private volatile Map<String, String> sickReasons = Map.of();
+  private volatile Map<String, String> unhealthyReasons = Map.of();
   private volatile @Nullable SurvivorDisk survivorDisk;
   private volatile @Nullable ArchiveProgress archiveProgress;
   private volatile PurgedGenerations purged = PurgedGenerations.getDefaultInstance();
@@ -97,9 +97,9 @@ public final class NodeHealth implements StatusService {
     startupStep = step;
   }
 
-  void setConclusions(ControlStatus nextControl, Map<String, String> nextSickReasons) {
+  void setControlStatus(ControlStatus nextControl, Map<String, String> nextUnhealthyReasons) {
     control = nextControl;
-    sickReasons = nextSickReasons;
+    unhealthyReasons = nextUnhealthyReasons;
   }
 
   public boolean hasSurvivorDisk() {
@@ -213,7 +213,7 @@ public final class NodeHealth implements StatusService {
             .setClockUncertaintyMs(clock.getTimeRange().getUncertaintyMs())
             .setSignals(probes.getSignals())
             .setControl(control)
-            .setSickReason(sickReasons.getOrDefault(constantFields.getNodeId(), ""))
+            .setSickReason(unhealthyReasons.getOrDefault(constantFields.getNodeId(), ""))
             .setNotReadyReason(Objects.requireNonNullElse(findNotReadyReason(statuses), ""))
             .setClusterId(metadata.getConfiguration().getClusterId())
             .setMetadataVersion(metadata.getVersion())
@@ -243,7 +243,9 @@ public final class NodeHealth implements StatusService {
   private NodeStatus getStatus(Member member) {
     NodeStatus status = view.getStatus(member.getId());
     return status != null
-        ? status.toBuilder().setSickReason(sickReasons.getOrDefault(member.getId(), "")).build()
+        ? status.toBuilder()
+            .setSickReason(unhealthyReasons.getOrDefault(member.getId(), ""))
+            .build()
         : NodeStatus.newBuilder().setNodeId(member.getId()).build();
   }
 

@@ -111,7 +111,7 @@ public final class FilePurger implements AutoCloseable {
   }
 
   /**
-   * @param listener hears, by partition, the generation up to which no file has erased data
+   * @param listener receives, by partition, the generation up to which no file has erased data
    */
   public void start(Consumer<PurgedGenerations> listener) {
     onProgress = listener;

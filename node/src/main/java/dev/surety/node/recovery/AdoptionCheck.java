@@ -38,7 +38,7 @@ public record AdoptionCheck(
       throw createRefusal("forced recovery");
     }
     if (RestoreRules.isDiskSuperseded(options.getNodeId(), own, next, descendsFromDisk)
-        || RecoveryHistory.hasForgottenReplica(options.getNodeId(), own, next, isStored)) {
+        || RecoveryHistory.hasUnrecordedReplica(options.getNodeId(), own, next, isStored)) {
       throw createRefusal("restore");
     }
     if (forcedCount > 0) {

@@ -85,11 +85,11 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
     return peerRunId;
   }
 
-  boolean wasHeardWithin(Duration duration) {
+  boolean hasReceivedWithin(Duration duration) {
     return System.nanoTime() - lastReadNanos < duration.toNanos();
   }
 
-  boolean wasHeardThroughout(Duration duration) {
+  boolean hasReceivedThroughout(Duration duration) {
     return System.nanoTime() - lastGapNanos >= duration.toNanos();
   }
 

@@ -301,7 +301,7 @@ public final class PeerTransport implements PeerNetwork, AutoCloseable {
   /** Takes a connection that has carried nothing for {@code duration}. */
   void recordSilence(Route route, Duration duration) {
     PeerConnection control = findConnection(new Route(route.peerId(), Lane.CONTROL));
-    if (route.lane() == Lane.BULK && control != null && control.wasHeardThroughout(duration)) {
+    if (route.lane() == Lane.BULK && control != null && control.hasReceivedThroughout(duration)) {
       stallTimesNs.put(route.peerId(), System.nanoTime());
     }
   }
@@ -456,7 +456,7 @@ public final class PeerTransport implements PeerNetwork, AutoCloseable {
   public boolean isReachable(String nodeId) {
     PeerConnection connection = findConnection(new Route(nodeId, Lane.CONTROL));
     return connection != null
-        ? connection.wasHeardWithin(REACHABLE_DURATION)
+        ? connection.hasReceivedWithin(REACHABLE_DURATION)
             && findConnection(new Route(nodeId, Lane.BULK)) != null
         : nodeId.equals(options.nodeId());
   }

@@ -320,7 +320,7 @@ public final class Replica implements ReplicatedLog {
     return unrecordedStarts;
   }
 
-  /** Stops the replica for good. Thread-safe. */
+  /** Stops the replica permanently. Thread-safe. */
   void failReplica(Throwable error) {
     Throwable cause =
         error instanceof UncheckedIOException e ? Objects.requireNonNull(e.getCause()) : error;

@@ -162,7 +162,7 @@ public final class DiskCheck {
   }
 
   public void handleConnect(String peerId) {
-    tokens.forgetHolder(peerId);
+    tokens.removeHolder(peerId);
     nextRequestNs = Long.MIN_VALUE;
   }
 
@@ -230,13 +230,13 @@ public final class DiskCheck {
     } else if (fence.isSupersededIn(other) && !(isSoleVoter && isOnlyVoterOf(core.getVoters()))) {
       throw new SupersededRunException(nodeId, senderId);
     }
-    fence.mergeRuns(senderId, other).forEach(this::forgetEarlierRun);
+    fence.mergeRuns(senderId, other).forEach(this::discardEarlierRun);
   }
 
-  private void forgetEarlierRun(String peerId) {
+  private void discardEarlierRun(String peerId) {
     reports.remove(peerId);
     earlierReporterIds.remove(peerId);
-    tokens.forgetHolder(peerId);
+    tokens.removeHolder(peerId);
     fence.resetInformedPeers(Quorums.listMembers(core.getVoters()));
   }
 
@@ -262,8 +262,8 @@ public final class DiskCheck {
 
   /**
    * Returns a bound on everything that this node has voted for or acknowledged in the group, or
-   * null if the replica knows none. Requires a closed core. A sole voter has asked nobody, so its
-   * disk may be an old copy. A replica in its check has added nothing to the earlier bound.
+   * null if the replica knows none. Requires a closed core. A sole voter has no peer's report, so
+   * its disk may be an old copy. A replica in its check has added nothing to the earlier bound.
    */
   public @Nullable VoteFloor findVoteFloor() {
     if (passedVerdict == null) {

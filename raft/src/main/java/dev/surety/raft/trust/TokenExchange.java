@@ -114,7 +114,7 @@ final class TokenExchange {
   }
 
   /** A peer that reconnects may have restarted without its tokens. */
-  void forgetHolder(String peerId) {
+  void removeHolder(String peerId) {
     holderIds.remove(peerId);
   }
 

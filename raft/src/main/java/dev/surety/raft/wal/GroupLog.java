@@ -189,8 +189,8 @@ public final class GroupLog {
     return position;
   }
 
-  /** Forgets the released entries of segment {@code sequence}, which is about to be deleted. */
-  synchronized void forgetSegment(long sequence) {
+  /** Removes the released entries of segment {@code sequence}, which is about to be deleted. */
+  synchronized void removeSegment(long sequence) {
     entries.removeBefore(entries.findLastIndex(sequence) + 1);
     votersIndexes.headSet(entries.getFirstIndex(), false).clear();
     termStarts
@@ -215,7 +215,7 @@ public final class GroupLog {
     switch (record.type()) {
       case DATA, VOTERS -> {
         if (record.index() != entries.getLastIndex() + 1) {
-          forgetEntriesFrom(record.index());
+          removeEntriesFrom(record.index());
           firstIndexKept = Math.min(firstIndexKept, record.index());
         }
         entries.putEntry(record.index(), position, record.getEncodedSize());
@@ -235,10 +235,10 @@ public final class GroupLog {
   private synchronized void clearEntries(long nextIndex) {
     entries.resetTo(nextIndex);
     firstIndexKept = nextIndex;
-    forgetEntriesFrom(0);
+    removeEntriesFrom(0);
   }
 
-  private void forgetEntriesFrom(long index) {
+  private void removeEntriesFrom(long index) {
     votersIndexes.tailSet(index, true).clear();
     termStarts.tailMap(index).clear();
   }

@@ -227,7 +227,7 @@ public final class LogStore implements AutoCloseable {
         || groups.values().stream().anyMatch(group -> group.findPinningIndex(sequence) > 0)) {
       return false;
     }
-    groups.values().forEach(group -> group.forgetSegment(sequence));
+    groups.values().forEach(group -> group.removeSegment(sequence));
     wal.deleteFirstSegment();
     return true;
   }

@@ -9,7 +9,7 @@ import java.util.Set;
  *
  * @param keyRetention a repeated key within this time has no second effect
  * @param lookupLag a lookup reports whether a key took effect, at most this much behind
- * @param abort one atomic call either reports the effect or bars the key for good
+ * @param abort one atomic call either reports the effect or bars the key permanently
  * @param requestLifetime a request cannot take effect later than this
  * @param enforcesDeadline the provider checks {@link Call#notAfterMs} when it commits the effect
  * @param cachesErrors a repeated key replays an error, so a lookup precedes each resend

@@ -129,7 +129,7 @@ public record Evidence(
     return create(Kind.DECLINED_PENDING_ABORT, message, "");
   }
 
-  /** The effect did not happen, and the key is barred for good. */
+  /** The effect did not happen, and the key is barred permanently. */
   public static Evidence aborted() {
     return create(Kind.ABORTED, "", "");
   }

@@ -23,7 +23,7 @@ final class SimulatedWorkerFaults {
     this.isUsed = isUsed;
   }
 
-  /** The first worker keeps its fault for good. The outage can begin with any release. */
+  /** The first worker keeps its fault permanently. The outage can begin with any release. */
   void injectFaults(List<SimulatedWorker> workers) {
     if (!isUsed) {
       return;

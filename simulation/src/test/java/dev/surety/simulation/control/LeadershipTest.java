@@ -23,7 +23,7 @@ class LeadershipTest {
     "CLOCK_OUTLIER,clock",
     "DISK_FULL,disk"
   })
-  void sickMetadataLeaderLosesEveryRole(NodeFault fault, String expectedReason) {
+  void unhealthyMetadataLeaderLosesEveryRole(NodeFault fault, String expectedReason) {
     for (int nodeCount : List.of(3, 6)) {
       startCluster(nodeCount);
       String id = cluster.getGroup(Groups.METADATA).leaderId;
@@ -35,7 +35,7 @@ class LeadershipTest {
           .doesNotContain(id)
           .doesNotContainNull();
       Map<String, String> reasons =
-          cluster.getNode(id.equals("n0") ? "n1" : "n0").controller.getSickReasons();
+          cluster.getNode(id.equals("n0") ? "n1" : "n0").controller.getUnhealthyReasons();
       assertThat(reasons).containsOnlyKeys(id);
       assertThat(reasons.get(id)).contains(expectedReason);
 
@@ -56,7 +56,7 @@ class LeadershipTest {
   }
 
   @Test
-  void groupsKeepTheirLeadersIfEveryNodeIsSick() {
+  void groupsKeepTheirLeadersIfEveryNodeIsUnhealthy() {
     startCluster(3);
     cluster.nodes.values().forEach(node -> node.setFault(NodeFault.DISK_FULL));
     cluster.runFor(1); // Each node learns of its own fault before those of the others.

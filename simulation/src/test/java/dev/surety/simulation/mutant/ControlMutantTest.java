@@ -64,7 +64,7 @@ class ControlMutantTest extends MutantTest {
             "(isStopping || isFit(id, group))",
             "!id.equals(leaderId)",
             Detector.runTest(
-                "simulation.control.LeadershipTest#groupsKeepTheirLeadersIfEveryNodeIsSick")),
+                "simulation.control.LeadershipTest#groupsKeepTheirLeadersIfEveryNodeIsUnhealthy")),
         new Mutant(
             "COLD_NODE_GETS_ALL",
             "core.control.CommitWindows",

@@ -41,7 +41,7 @@ class RestoreMutantTest extends MutantTest {
         new Mutant(
             "WITHDRAWAL_DENIES_A_LOST_EFFECT",
             POLICY,
-            "Attempts.assumeForgottenAttempt(result.build(), provider, recoveredAtMs)",
+            "Attempts.assumeUnrecordedAttempt(result.build(), provider, recoveredAtMs)",
             "result.build()",
             Detector.simulate("unjustified outcome of withheld work")),
         new Mutant(

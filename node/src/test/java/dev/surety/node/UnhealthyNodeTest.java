@@ -14,18 +14,19 @@ import java.util.stream.StreamSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-class SickNodeTest {
+class UnhealthyNodeTest {
   @Test
   void metadataLeaderWithStalledLoopsLosesEveryRoleUntilItRecovers(@TempDir Path directory)
       throws IOException {
     try (var cluster = new TestCluster(directory)) {
       cluster.startCluster("a", "b", "c");
       cluster.appendEvents("a", 12);
-      NodeContext sick = cluster.getNode(cluster.getNode("a").metadata().getLeaderId());
-      NodeContext observer = cluster.getNode(sick.nodeId().equals("a") ? "b" : "a");
+      NodeContext unhealthy = cluster.getNode(cluster.getNode("a").metadata().getLeaderId());
+      NodeContext observer = cluster.getNode(unhealthy.nodeId().equals("a") ? "b" : "a");
       // Each stall is shorter than the election timeout, so Raft alone would keep the leaders.
       List<? extends Future<?>> stalls =
-          StreamSupport.stream(((VertxInternal) sick.vertx()).eventLoopGroup().spliterator(), false)
+          StreamSupport.stream(
+                  ((VertxInternal) unhealthy.vertx()).eventLoopGroup().spliterator(), false)
               .map(
                   loop ->
                       loop.scheduleWithFixedDelay(
@@ -33,17 +34,17 @@ class SickNodeTest {
               .toList();
 
       cluster.waitUntil(
-          "the node is sick and leads nothing",
+          "the node is unhealthy and leads nothing",
           () -> {
-            NodeStatus status = observeNode(observer, sick);
+            NodeStatus status = observeNode(observer, unhealthy);
             return status.getSickReason().contains("event loop stall") && countLeaders(status) == 0;
           });
       cluster.appendEvents(observer.nodeId(), 12);
       stalls.forEach(stall -> stall.cancel(false));
 
       cluster.waitUntil(
-          "the node leads again", () -> countLeaders(observeNode(observer, sick)) > 0);
-      cluster.checkEvents(sick.nodeId());
+          "the node leads again", () -> countLeaders(observeNode(observer, unhealthy)) > 0);
+      cluster.checkEvents(unhealthy.nodeId());
     }
   }
 
