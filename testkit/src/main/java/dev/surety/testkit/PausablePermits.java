@@ -4,7 +4,6 @@ import dev.surety.core.port.Permit;
 import dev.surety.core.port.PermitRequest;
 import dev.surety.core.port.PermitSource;
 import dev.surety.core.port.RefusalLog;
-import dev.surety.protocol.Evidence;
 import dev.surety.protocol.WaitReason;
 import java.time.Duration;
 import java.util.LinkedHashSet;
@@ -16,23 +15,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Grants every permit at once, except for a paused provider. */
 final class PausablePermits implements PermitSource {
-  private static final Permit PERMIT =
-      new Permit() {
-        @Override
-        public void recordCommit() {}
-
-        @Override
-        public boolean tryStart() {
-          return true;
-        }
-
-        @Override
-        public void cancel() {}
-
-        @Override
-        public void complete(Evidence evidence) {}
-      };
-
   private final VirtualTime time;
   private final Predicate<String> isPaused;
   private final Set<Waiter> waiters = new LinkedHashSet<>();
@@ -44,7 +26,7 @@ final class PausablePermits implements PermitSource {
 
   @Override
   public @Nullable Permit tryAcquire(PermitRequest request) {
-    return isPaused.test(request.provider()) ? null : PERMIT;
+    return isPaused.test(request.provider()) ? null : Permit.UNLIMITED;
   }
 
   @Override
@@ -66,7 +48,7 @@ final class PausablePermits implements PermitSource {
     for (Waiter waiter : List.copyOf(waiters)) {
       if (!isPaused.test(waiter.provider)) {
         waiters.remove(waiter);
-        time.schedule(Duration.ZERO, () -> waiter.onGrant.accept(PERMIT));
+        time.schedule(Duration.ZERO, () -> waiter.onGrant.accept(Permit.UNLIMITED));
       }
     }
   }

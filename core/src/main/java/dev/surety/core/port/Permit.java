@@ -4,6 +4,24 @@ import dev.surety.protocol.Evidence;
 
 /** The right to make one call. Its holder ends it with exactly one of cancel and complete. */
 public interface Permit {
+  /** For a call to which no provider limit applies. */
+  Permit UNLIMITED =
+      new Permit() {
+        @Override
+        public void recordCommit() {}
+
+        @Override
+        public boolean tryStart() {
+          return true;
+        }
+
+        @Override
+        public void cancel() {}
+
+        @Override
+        public void complete(Evidence evidence) {}
+      };
+
   /** The call's attempt has committed. A call without an attempt omits this. */
   void recordCommit();
 

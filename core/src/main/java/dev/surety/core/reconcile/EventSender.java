@@ -44,24 +44,6 @@ final class EventSender {
   private static final long MIN_BACKOFF_MS = 25;
   private static final long MAX_BACKOFF_MS = 2_000;
 
-  /** No limit applies but the memory of calls. */
-  private static final Permit UNLIMITED =
-      new Permit() {
-        @Override
-        public void recordCommit() {}
-
-        @Override
-        public boolean tryStart() {
-          return true;
-        }
-
-        @Override
-        public void cancel() {}
-
-        @Override
-        public void complete(Evidence evidence) {}
-      };
-
   private final LeaderContext context;
   private final PartitionState state;
   private final LaneCache lanes;
@@ -86,7 +68,7 @@ final class EventSender {
       return;
     }
     var keys = new StreamKeys(lane.id.stream());
-    Permit memory = lanes.admission.admitCall(lane, keys, offset, UNLIMITED);
+    Permit memory = lanes.admission.admitCall(lane, keys, offset, Permit.UNLIMITED);
     if (memory == null) {
       return;
     }

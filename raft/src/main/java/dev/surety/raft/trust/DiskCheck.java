@@ -415,13 +415,7 @@ public final class DiskCheck {
     }
     String reason =
         "waiting for a replica that has the change of voters at entry " + knownCommit.getIndex();
-    return new DiskVerdict(
-        verdict.voters(),
-        reason,
-        verdict.termFloor(),
-        verdict.logFloor(),
-        verdict.isProved(),
-        Map.of());
+    return verdict.withQuarantine(reason);
   }
 
   private void startRound() {

@@ -85,6 +85,11 @@ record DiskVerdict(
         voters, reason, term, log, isProved, reason == null ? restoredDiskIds : Map.of());
   }
 
+  /** Returns this verdict as a quarantine that names no restore. */
+  DiskVerdict withQuarantine(String reason) {
+    return new DiskVerdict(voters, reason, termFloor, logFloor, isProved, Map.of());
+  }
+
   /** Keeps the replica in quarantine until every node that may lead knows of its restore. */
   DiskVerdict requireRecordedRestore(Map<String, DiskReport> reports) {
     if (reports.values().stream()

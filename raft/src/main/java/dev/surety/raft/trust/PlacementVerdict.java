@@ -53,12 +53,6 @@ record PlacementVerdict(DiskVerdict verdict, Set<String> awaitedIds) {
     String reason =
         "waiting for %s to report, to rule out that this disk predates a move"
             .formatted(String.join(", ", awaitedIds));
-    return new DiskVerdict(
-        verdict.voters(),
-        reason,
-        verdict.termFloor(),
-        verdict.logFloor(),
-        verdict.isProved(),
-        Map.of());
+    return verdict.withQuarantine(reason);
   }
 }
