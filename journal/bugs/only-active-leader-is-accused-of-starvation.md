@@ -4,5 +4,5 @@
 - **Symptom:** on disks or a network that are slow for all nodes, the one node with traffic counted as sick as soon as its event loops stalled for 10 ms.
 - **Cause:** a node without commits has a mean commit time of 0, so any commit of 100 ms was four times as long as theirs.
 - **Fix:** a node's commit time counts as at least its response time. A starved sole leader is still found.
-- **Tests:** `HealthTrackerTest.onlyActiveLeaderIsNotSickForASlownessOfAllNodes`, and `onlyActiveLeaderThatIsStarvedOfCpuIsSick` as its control.
+- **Tests:** `HealthTrackerTest.onlyActiveLeaderIsNotUnhealthyForASlownessOfAllNodes`, and `onlyActiveLeaderThatIsStarvedOfCpuIsUnhealthy` as its control.
 - **Cost:** none.

@@ -8,5 +8,5 @@
 - **Failed attempt:** counting the time of preempted tasks accused healthy nodes too.
 - **Not shown:** a gain on real processes. At 22,500 events/s the node was sick after about 5 s with and without the rule, by a spike of its response time (one run each, on an overloaded machine).
   At 6,000 events/s it keeps its leaders, and commits in about 25 ms. No healthy node was accused. The chaos run was not repeated on too few cores.
-- **Tests:** `HealthTrackerTest.nodeThatIsStarvedOfCpuIsSick`, whose figures are chosen, and two controls beside it.
+- **Tests:** `HealthTrackerTest.nodeThatIsStarvedOfCpuIsUnhealthy`, whose figures are chosen, and two controls beside it.
 - **Cost:** none.
