@@ -344,6 +344,11 @@ public final class Archive implements AutoCloseable {
         .orElse(0L);
   }
 
+  /** Deletes the files of uploads that a crash has interrupted, which can have erased data. */
+  public void deletePartialWrites() throws IOException {
+    context.store().deletePartialWrites();
+  }
+
   public ErasureLists getErasureLists() {
     return new ErasureLists(context);
   }

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DirectoryStore implements ObjectStore {
   private static final Duration TEMPORARY_FILE_LIFETIME = Duration.ofDays(1);
+  private static final Duration WRITE_GRACE_PERIOD = Duration.ofSeconds(5);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
   private static final int MAX_LINK_ATTEMPT_COUNT = 10;
 
   private final Path root;
@@ -78,6 +81,25 @@ public final class DirectoryStore implements ObjectStore {
       }
     }
     isPrepared.set(true);
+  }
+
+  /** First gives the writers of the current temporary files time to finish. */
+  @Override
+  public void deletePartialWrites() throws IOException {
+    List<Path> files =
+        listNames("tmp/").stream()
+            .filter(DirectoryStore::isUuid)
+            .map(temporaryDirectory::resolve)
+            .toList();
+    long endNs = System.nanoTime() + WRITE_GRACE_PERIOD.toNanos();
+    for (Path file : files) {
+      while (Files.exists(file) && System.nanoTime() - endNs < 0) {
+        LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+      }
+      if (Files.deleteIfExists(file)) {
+        syncPath(temporaryDirectory);
+      }
+    }
   }
 
   private static boolean isUuid(String name) {

@@ -29,6 +29,9 @@ public interface ObjectStore extends AutoCloseable {
   /** Deletes {@code key} if it exists. */
   void deleteObject(String key) throws IOException;
 
+  /** Deletes what unfinished writes have left outside any key. One that still runs may fail. */
+  default void deletePartialWrites() throws IOException {}
+
   @Override
   default void close() {}
 }

@@ -18,6 +18,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -77,6 +78,8 @@ class ErasureIT {
     cluster.awaitEffects(kept, List.of("old0", "new0"));
 
     cluster.runCommand("streams erasure " + erased, true, "retained", "Leaves the archive by");
+    // A node that is killed in an upload leaves such a file.
+    Files.writeString(archive.resolve("tmp").resolve(UUID.randomUUID().toString()), erased);
     cluster.processes.enableArchive(archive.toString(), Duration.ofSeconds(1));
     cluster.waitUntil(
         "the archive's deletion",

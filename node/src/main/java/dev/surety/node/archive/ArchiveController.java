@@ -123,7 +123,12 @@ final class ArchiveController {
     if (count > 0) {
       LOG.atInfo().addKeyValue("count", count).log("Deleted expired objects of the archive");
     }
-    return settings.getPurges().getPendingCount() == 0 ? 0 : archive.findPurgeNumber(history);
+    long purgeNumber =
+        settings.getPurges().getPendingCount() == 0 ? 0 : archive.findPurgeNumber(history);
+    if (purgeNumber > settings.getPurges().getFinished().getNumber()) {
+      archive.deletePartialWrites();
+    }
+    return purgeNumber;
   }
 
   private void submitStep(AdvanceArchive.Builder step) {
