@@ -17,8 +17,11 @@ import org.jspecify.annotations.Nullable;
  * lapses after as long as it had lasted, and the node is unverified until a call succeeds.
  */
 public final class ProviderReach {
-  /** Exceeds the age of a reachable node's status, and that of a reply from a fast provider. */
-  private static final long MIN_OVERDUE_MS = 1000;
+  /**
+   * Exceeds the age of a reachable node's status, and that of a reply from a fast provider to a
+   * saturated node. Moving that node's leaders would overload the others. See journal/zone-loss.md.
+   */
+  private static final long MIN_OVERDUE_MS = 1750;
 
   private static final int OVERDUE_LATENCY_RATIO = 4;
   private static final long MIN_FAULT_MS = 5_000;

@@ -55,6 +55,15 @@ class ProviderReachTest extends SchedulingFixture {
     assertThat(accusedIndexes).containsExactly(1);
   }
 
+  @Test
+  void acceptsRepliesThatASaturatedNodeGetsLate() {
+    var lateReply = new Reply(EvidenceKind.EVIDENCE_KIND_APPLIED, 1.6);
+    lanes.provider = request -> request.stream().startsWith("1-") ? lateReply : APPLIED;
+    runLoad(4, 120);
+
+    assertThat(accusedIndexes).isEmpty();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
   void findsANodeWhoseHangingCallsHoldEveryConcurrencySlot(int concurrency) {
