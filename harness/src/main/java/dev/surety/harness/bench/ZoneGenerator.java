@@ -96,6 +96,13 @@ final class ZoneGenerator {
       progress.printLine("Waiting for the last appends");
       Waits.waitUntil(DRAIN_TIMEOUT, () -> load.getRuns().stream().allMatch(LoadRun::isComplete));
     }
+    for (Phase phase : Phase.values()) {
+      ObjectNode figures = part.getPhase(phase);
+      LoadRun run = workload.getRun();
+      new Latencies(listSent(run, phase), run::getScheduledMicros, run::getAcknowledgedMicros)
+          .writeTo(figures, "append");
+      progress.printLine("%s, not yet checked: %s", phase, figures);
+    }
     Verdict verdict = checkPromises(load.getRuns(), clockLag, directory);
     progress.printLine("%s", verdict.describe());
     for (Phase phase : Phase.values()) {
@@ -269,11 +276,6 @@ final class ZoneGenerator {
     int firstIndex = run.countDue(getStartMicros(phase));
     int endIndex = Math.min(run.countDue(endMicros), run.getSentCount());
     new Latencies(
-            IntStream.range(firstIndex, endIndex),
-            run::getScheduledMicros,
-            run::getAcknowledgedMicros)
-        .writeTo(figures, "append");
-    new Latencies(
             listRequested(workload, firstIndex, endIndex),
             run::getScheduledMicros,
             workload::getRequestMicros)
@@ -306,6 +308,12 @@ final class ZoneGenerator {
           .writeTo(figures, "resume");
     }
     part.figures().set("refusals", Reports.toJson(run.getRefusalCounts()));
+  }
+
+  private IntStream listSent(LoadRun run, Phase phase) {
+    return IntStream.range(
+        run.countDue(getStartMicros(phase)),
+        Math.min(run.countDue(plan.getEndMicros(command.startAt, phase)), run.getSentCount()));
   }
 
   private static IntStream listRequested(TrackedRun workload, int firstIndex, int endIndex) {

@@ -30,6 +30,12 @@ final class ZoneMachine {
   /** The default of five minutes would outlast the run. */
   private static final String REPLACE_AFTER = "20s";
 
+  /**
+   * Nothing proves that a silent machine has stopped, so some of its calls block their lanes for
+   * this time. The default of ten minutes would outlast the checker's timeout.
+   */
+  private static final Duration MAX_SENDER_PAUSE = Duration.ofSeconds(30);
+
   private static final Duration FOREVER = Duration.ofDays(365);
 
   private final ZoneRoleCommand command;
@@ -145,8 +151,7 @@ final class ZoneMachine {
       throw new InterruptedIOException("Interrupted while waiting for the mock providers");
     }
     String caSetting = "ca_file: " + ZonePlan.getCaFile(command.planDirectory);
-    return mocks
-        .getConfigurationYaml()
+    return MockProviders.addMaxSenderPause(mocks.getConfigurationYaml(), MAX_SENDER_PAUSE)
         .replaceAll("ca_file: .*", Matcher.quoteReplacement(caSetting));
   }
 

@@ -94,8 +94,7 @@ public final class MockProcess {
       yaml = yaml.replaceAll("(?m)^ +(success|lookup_retention): .*\\n", "");
     }
     if (maxSenderPause != null) {
-      String line = "max_sender_pause: " + maxSenderPause.toMillis() + "ms\n";
-      yaml = yaml.replaceAll("(?m)^( +)connector: .*\\n", "$0$1" + line);
+      yaml = MockProviders.addMaxSenderPause(yaml, maxSenderPause);
     }
     directory.writePrivateFile(directory.getMockConfigFile(), yaml);
   }

@@ -137,4 +137,10 @@ public final class MockProviders {
     }
     return response.body();
   }
+
+  /** Returns the configuration {@code yaml}, with that setting in each provider. */
+  public static String addMaxSenderPause(String yaml, Duration maxSenderPause) {
+    String line = "max_sender_pause: " + maxSenderPause.toMillis() + "ms\n";
+    return yaml.replaceAll("(?m)^( +)connector: .*\\n", "$0$1" + line);
+  }
 }
