@@ -171,7 +171,9 @@ final class StreamViewReader {
     }
     StreamView.Builder view =
         StreamView.newBuilder()
-            .setHead(HeadUpdater.describeHead(state, keys, dispatcher::findSuccessor));
+            .setHead(
+                HeadUpdater.describeHead(
+                    state, keys, dispatcher::findSuccessor, request.getStateProcessorId()));
     for (Checkpoint checkpoint : view.getHead().getCheckpointsList()) {
       if (checkpoint.getCursor() < checkpoint.getPendingEnd()) {
         view.putWaitReasons(

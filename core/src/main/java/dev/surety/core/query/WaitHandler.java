@@ -248,7 +248,7 @@ final class WaitHandler implements StreamWaits.Listener {
   }
 
   private StreamHead describeHead(StreamKeys keys) {
-    return HeadUpdater.describeHead(state, keys, dispatcher::findSuccessor);
+    return HeadUpdater.describeHead(state, keys, dispatcher::findSuccessor, "");
   }
 
   private static PartitionResponse createResponse(WaitResponse.Builder response) {

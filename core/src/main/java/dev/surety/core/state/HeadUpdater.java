@@ -27,11 +27,14 @@ public final class HeadUpdater {
    * started and the work of a version that is about to take over.
    *
    * @param findSuccessor returns the definition that waits for its registration, by processor id
+   * @param stateProcessorId the processor whose state is read with the head, or empty. Its cursor
+   *     stays that of the state, which is whole until the rebuild starts
    */
   public static StreamHead describeHead(
       PartitionState state,
       StreamKeys keys,
-      Function<String, @Nullable ProcessorDefinition> findSuccessor) {
+      Function<String, @Nullable ProcessorDefinition> findSuccessor,
+      String stateProcessorId) {
     StreamHead.Builder head = state.getHead(keys).toBuilder();
     List<ProcessorDefinition> processors = state.getConfiguration().getProcessorsList();
     for (int index = 0; index < processors.size() && head.getNextOffset() > 0; index++) {
@@ -53,7 +56,9 @@ public final class HeadUpdater {
       }
     }
     for (Checkpoint.Builder checkpoint : head.getCheckpointsBuilderList()) {
-      if (state.needsRebuild(checkpoint.build()) && !state.isRemoved(checkpoint.getProcessorId())) {
+      if (state.needsRebuild(checkpoint.build())
+          && !state.isRemoved(checkpoint.getProcessorId())
+          && !checkpoint.getProcessorId().equals(stateProcessorId)) {
         checkpoint.setCursor(Math.min(checkpoint.getStartOffset(), checkpoint.getPendingEnd() - 1));
       } else if (CheckpointPhases.isScanningKeys(checkpoint)) {
         checkpoint.setCursor(

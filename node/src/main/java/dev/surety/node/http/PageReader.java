@@ -99,10 +99,16 @@ public final class PageReader {
   private CompletableFuture<State> readCheckpointState(
       String stream, StreamHead head, String processorId, String key) {
     Checkpoint checkpoint = Checkpoints.getCheckpoint(head, processorId);
-    requireWholeState(checkpoint);
+    // Before a rebuild, this head has the cursor of the lag, and not that of the state.
+    boolean mayAwaitRebuild =
+        checkpoint.getCursor() <= checkpoint.getStartOffset()
+            && checkpoint.getCursor() < checkpoint.getPendingEnd();
+    if (!mayAwaitRebuild) {
+      requireWholeState(checkpoint);
+    }
     long maxSpilledCount =
         (long) checkpoint.getSpilledEntryCount() + checkpoint.getUnmergedChanges().getChangeCount();
-    if (maxSpilledCount == 0) {
+    if (maxSpilledCount == 0 && !mayAwaitRebuild) {
       return CompletableFuture.completedFuture(
           createState(head, processorId, checkpoint.getInlineStateList(), key));
     }

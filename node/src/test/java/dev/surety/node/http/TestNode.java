@@ -24,6 +24,7 @@ import dev.surety.protocol.PartitionRequest;
 import dev.surety.protocol.PartitionResponse;
 import dev.surety.protocol.ProcessorDefinition;
 import dev.surety.protocol.StartPosition;
+import dev.surety.protocol.StateChange;
 import dev.surety.protocol.StateEntry;
 import dev.surety.protocol.WorkerHello;
 import java.io.IOException;
@@ -112,6 +113,17 @@ final class TestNode implements AutoCloseable, WorkerLink {
         .registerProcessors(hello.getProcessorsList())
         .get(60, TimeUnit.SECONDS);
     node.getContext().workers().addWorker(this);
+  }
+
+  /** Registers a version that rebuilds the state. */
+  void raiseStateVersion() throws Exception {
+    ProcessorDefinition.Builder next =
+        hello.getProcessors(0).toBuilder()
+            .setVersion(2)
+            .setStateVersion(2)
+            .setOnStateVersionChange(StateChange.STATE_CHANGE_REBUILD);
+    node.getContext().workers().removeWorker(this);
+    node.getContext().workers().registerProcessors(List.of(next.build())).get(60, TimeUnit.SECONDS);
   }
 
   static void waitUntil(String description, Callable<Boolean> condition) throws Exception {

@@ -105,6 +105,24 @@ class WaitApiTest extends NodeTestBase {
   }
 
   @Test
+  void stateKeepsItsOffsetUntilItsRebuildBegins(@TempDir Path directory) throws Exception {
+    try (var other = new TestNode(directory)) {
+      String path = "/v1/streams/s/processors/scripted/state";
+      other.api.post("/v1/streams/s" + SETTLED, createEffect("a", "applied")).json();
+      JsonNode before = other.api.get(path).json();
+      other.api.post("/v1/processors/scripted/pause", "{}").json();
+
+      other.raiseStateVersion();
+      TestNode.waitUntil(
+          "the rebuild is due",
+          () -> other.api.get("/v1/streams/s").json().at("/processors/0/lag").asLong() > 0);
+
+      assertThat(other.api.get(path).json()).isEqualTo(before);
+      assertThat(other.api.get(path + "?min_offset=0&timeout=100ms").json()).isEqualTo(before);
+    }
+  }
+
+  @Test
   void refusedRequestStoresNothing() throws Exception {
     for (String query :
         List.of(
