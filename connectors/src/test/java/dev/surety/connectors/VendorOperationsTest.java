@@ -130,8 +130,8 @@ class VendorOperationsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"true, ABSENT", "false, UNTRACEABLE"})
-  void readsTheThreadAndThenTheChannel(boolean neverDeleted, String kind) throws IOException {
+  @CsvSource({"true, ABSENT", "TRUE, ABSENT", "false, UNTRACEABLE"})
+  void readsTheThreadAndThenTheChannel(String neverDeleted, String kind) throws IOException {
     configure(
         "slack",
         "reply",
