@@ -186,6 +186,19 @@ class ClusterUpIT {
         .contains("https://127.0.0.1:" + ports.basePort());
   }
 
+  @Test
+  void reportsNoCrashAfterASignalToItsProcessGroup() throws IOException {
+    ManagedProcess launcher = startLauncher();
+    waitForManifest(launcher);
+    ProcessHandle parent = ProcessHandle.of(launcher.getPid()).orElseThrow();
+    List<ProcessHandle> children = parent.children().toList();
+    parent.destroy();
+    children.forEach(ProcessHandle::destroy);
+
+    assertThat(Waits.waitUntil(TIMEOUT, () -> !launcher.isAlive())).isTrue();
+    assertThat(Files.readString(launcher.getLogFile())).doesNotContain("exited with status");
+  }
+
   private ManagedProcess startLauncher(String... arguments) {
     var spec =
         new ProcessSpec("cluster").addArguments(List.of("up")).addArguments(List.of(arguments));

@@ -375,6 +375,11 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
+  /** Blocks while {@link #close} runs. */
+  synchronized boolean isClosed() {
+    return closed;
+  }
+
   private Optional<String> findReadinessProblem() {
     for (ManagedProcess process : getProcesses()) {
       if (process.hasCrashed()) {

@@ -185,7 +185,8 @@ public final class UpCommand implements Runnable {
     while (true) {
       Waits.sleep(Duration.ofMillis(500));
       for (ManagedProcess process : cluster.getProcesses()) {
-        if (process.hasCrashed() && reportedNames.add(process.getName())) {
+        // A signal to the process group also ends the processes that close() has not reached.
+        if (process.hasCrashed() && !cluster.isClosed() && reportedNames.add(process.getName())) {
           out.println(
               process.describeExit() + "It is not restarted; cluster.json has its command.");
         }
