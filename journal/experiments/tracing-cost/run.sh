@@ -15,7 +15,7 @@ remove_code RequestHandler 's/AppendSpans.startSpans\(.*?;/null;/'
 remove_code HostSteps 's/DeliverySpans.startSpans\(.*?;/null;/'
 remove_code CallRunner 's/ObligationSpans.startCall\(\s*context.ports\(\),/context.ports().providers().startCall(/'
 remove_code PartitionLeader 's/spans\.\w+\(.*?;//g'
-remove_code CheckpointApplier 's/trace = getOutputTrace\(.*?;/trace = TraceContext.getDefaultInstance();/'
+remove_code CheckpointApplier 's/trace = EventOutputs.getOutputTrace\(.*?;/trace = TraceContext.getDefaultInstance();/'
 remove_code ObligationWriter 's/    inheritTrace\(stream, settledRecord, recorded\);//'
 "$JAVA_HOME/bin/javac" -proc:none -cp "$work/lib/*" -d "$work/removed" "$work"/source/*.java
 "$JAVA_HOME/bin/javac" -proc:none -cp "$work/classes:$work/lib/*" -d "$work/classes" "$(dirname "$0")/TracingCost.java"
