@@ -34,3 +34,5 @@ On the build without waits, the script ends after this figure.
 
 The second and third pairs differ by -2% and +5%, and the first by +28%, so these runs are too noisy to exclude a small cost while tracing is off.
 Beside the stopped collector a settled append took 5.9 ms at the median, against 4.9 to 10.9 ms without tracing. The nodes dropped spans, and logged that.
+
+[A measurement in one thread](final-trials.md#tracing-while-it-is-off) later found no cost while tracing is off.

@@ -26,6 +26,7 @@ would miss a newer node's reply and post it again. So a reply is an operation, w
 
 The second plan was to read only the thread. The report above refutes that, so the lookup reads the thread and then the channel. The thread is read whole:
 it comes oldest first, and skipping by time would put a clock into the proof. A long thread costs one call for each page.
+[That cost proved too high](final-trials.md#vendor-operations-time), so the lookup now skips.
 
 Passing blocks through would let any interpolated text mention a channel. Escaping `mrkdwn` costs its `<url|label>` links. `rich_text` has elements for both, which no string can forge.
 
