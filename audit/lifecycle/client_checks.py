@@ -58,6 +58,11 @@ class ClientChecks(EffectChecks):
             self.expect_status(entry, 412)
             if not self.has_restore(entry["append_time"], entry["t1"]) and entry["status"] == 200:
                 self.expect("stale_state", entry["next_offset"] > entry["min_offset"], entry)
+            if not self.has_restore(entry["append_time"], entry["t1"]) and entry["status"] == 412:
+                later_steps = [
+                    step for step in self.stream_steps[entry["stream"]] if step["offset"] >= entry["min_offset"]
+                ]
+                self.expect("stale_state", all(step["send_time"] > entry["t0"] for step in later_steps[:1]), entry)
         for entry in self.list_answers("state"):
             head, reports = entry["head"] or {"count": 0, "hash": 0}, self.stream_steps[entry["stream"]]
             following = reports[head["count"] : head["count"] + 1]

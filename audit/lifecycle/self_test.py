@@ -58,9 +58,10 @@ def find_erased_marker(final):
     return next(item for marker, item in final["markers"].items() if marker != final["control_marker"])
 
 
-def swap_span_parents(requests, calls, final):
-    parent = find_entry(requests, kind="span", name="append")
-    find_entry(requests, kind="span", name="send journal")["parent"] = parent["id"]
+def replace_span_parents(requests, calls, final):
+    for entry in requests:
+        if entry["kind"] == "span" and entry["name"] == "send journal":
+            entry["parent"] = entry["id"]
 
 
 def list_cases():
@@ -97,6 +98,6 @@ def list_cases():
         "commit_after_abort": edit_entries("rollout", lambda entry: entry.update(action="abort", t1=0), status=200),
         "lost_rerun": edit_entries("rerun", lambda entry: entry["accepted_ids"].append("other")),
         "call_before_confirmation": edit_entries("restore", lambda entry: entry.update(stop_time=0)),
-        "wrong_span_parent": swap_span_parents,
+        "wrong_span_parent": replace_span_parents,
     }
     return [(name, "corrupted", True, mutate) for name, mutate in mutations.items()]

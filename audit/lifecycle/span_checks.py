@@ -21,45 +21,62 @@ def get_span_id(traceparent):
     return (traceparent or "")[36:52]
 
 
+def parse_context(traceparent):
+    return (traceparent or "")[3:35], get_span_id(traceparent)
+
+
 class SpanChecks(History):
     def precedes_upgrade(self, step_id):
         """Tracing needs feature version 3."""
         event = self.events.get(step_id.split("/")[0])
         return event and any(event["t0"] < entry["t0"] for entry in self.requests["upgraded"])
 
+    def list_unchecked_traces(self):
+        """A span's id depends on its record's offset, so a trace that continues after a restore can reuse one."""
+        traces = {span["trace"] for span in self.requests["span"] if self.precedes_upgrade(span.get(EVENT_ID, ""))}
+        for report in self.reports.values():
+            start = self.events[report["id"].split("/")[0]]["t0"]
+            if self.precedes_upgrade(report["id"]) or not self.is_in_same_history(start, report):
+                traces.add(report["traceparent"][3:35])
+        return traces
+
     def check_spans(self):
-        old_traces = {
-            report["traceparent"][3:35] for report in self.reports.values() if self.precedes_upgrade(report["id"])
-        }
-        old_traces |= {span["trace"] for span in self.requests["span"] if self.precedes_upgrade(span.get(EVENT_ID, ""))}
-        new_spans = [span for span in self.requests["span"] if span["trace"] not in old_traces]
-        spans = {span["id"]: span for span in new_spans}
+        unchecked_traces = self.list_unchecked_traces()
+        checked_spans = [span for span in self.requests["span"] if span["trace"] not in unchecked_traces]
+        spans = {(span["trace"], span["id"]): span for span in checked_spans}
         contexts = {}
         for entry in self.requests["append"]:
             for event_id in entry["ids"]:
                 contexts.setdefault(event_id, set()).add(get_span_id(entry["traceparent"]))
-        for span in new_spans:
+        for span in checked_spans:
             self.expect(
-                "shared_span_id", all(span[name] == spans[span["id"]][name] for name in ("name", "trace", STREAM)), span
+                "shared_span_id",
+                all(span[name] == spans[span["trace"], span["id"]][name] for name in ("name", STREAM)),
+                span,
             )
             if span["name"] == "append":
                 self.expect("wrong_span_parent", span["parent"] in contexts[span[EVENT_ID]], span)
-            elif parent := spans.get(span["parent"]):
+            elif parent := spans.get((span["trace"], span["parent"])):
                 self.check_parent(span, parent)
             elif not self.final["faults"] and get_operation(span) != "execute":
                 self.expect("missing_span_parent", False, span)
         for key, calls in self.calls.items():
             for call in calls:
-                span = spans.get(get_span_id(call["traceparent"]))
+                report = self.reports_by_key.get(key)
+                if report and not self.precedes_upgrade(report["id"]):
+                    self.expect(
+                        "lost_trace", parse_context(call["traceparent"])[0] == report["traceparent"][3:35], call
+                    )
+                span = spans.get(parse_context(call["traceparent"]))
                 if span and "surety.obligation_id" in span:
                     self.expect("wrong_call_span", span["name"] == f"{call['type']} {call['provider']}", span, call)
-                    if key in self.reports_by_key and (obligation := spans.get(span["parent"])):
+                    if key in self.reports_by_key and (obligation := spans.get((span["trace"], span["parent"]))):
                         expected = get_span_id(self.reports_by_key[key]["traceparent"])
                         self.expect("wrong_call_span", obligation["parent"] == expected, obligation, call)
         for report in (report for report in self.list_reports("step") if not self.precedes_upgrade(report["id"])):
             parent = self.reports.get(("step", self.steps.get(report["id"], {}).get("parent")), report)
             self.expect("lost_trace", report["traceparent"][:35] == parent["traceparent"][:35], parent, report)
-            if (span := spans.get(get_span_id(report["traceparent"]))) and get_operation(span) == "process":
+            if (span := spans.get(parse_context(report["traceparent"]))) and get_operation(span) == "process":
                 self.expect(
                     "wrong_process_span",
                     (span[STREAM], span["surety.offset"]) == (report["stream"], report["offset"]),
@@ -70,7 +87,7 @@ class SpanChecks(History):
         operation = get_operation(span)
         expected = PRODUCERS[span[EVENT_TYPE]] if operation == "process" else PARENTS.get(operation, "obligation")
         is_sent = operation == "process" and span[EVENT_TYPE] == "reported"
-        shared_names = ["trace", *[STREAM] * (not is_sent), *["surety.obligation_id"] * ("surety.evidence" in span)]
+        shared_names = [*[STREAM] * (not is_sent), *["surety.obligation_id"] * ("surety.evidence" in span)]
         shared_names += [EVENT_ID, "surety.offset"] * (operation == "execute" or expected == "append")
         self.outcome_counts[f"span {operation} below {get_operation(parent)}"] += 1
         self.expect(

@@ -1,6 +1,7 @@
 """Runs the lifecycle workload: restores from the archive, trims, erasures, sent events, rollouts and an upgrade."""
 import asyncio
 import json
+import os
 import secrets
 import shutil
 import signal
@@ -90,11 +91,27 @@ class Workload(Operator):
         )
         self.can_send_events = True
 
+    def set_archive_available(self, is_available):
+        """An S3 server hangs. A directory's uploads fail without its tmp/."""
+        if self.s3_server:
+            self.s3_server.process.send_signal(signal.SIGCONT if is_available else signal.SIGSTOP)
+        else:
+            paths = [self.directory / "archive/tmp", self.directory / "archive-tmp"]
+            os.rename(*(reversed(paths) if is_available else paths))
+
     async def restore_cluster(self):
-        """Loses every disk, and follows the procedure after a disaster."""
+        """Loses every disk, and follows the procedure after a disaster.
+
+        Every other time, the archive is unavailable first, so that the restore loses several seconds of appends.
+        """
+        if has_outage := self.restore_count % 2 == 0:
+            self.set_archive_available(False)
+            await asyncio.sleep(4)
         self.restore_count, self.is_restoring, start = self.restore_count + 1, True, time.time()
         await self.stop_nodes(self.node_indexes, signal.SIGKILL)
         stop_time = time.time()
+        if has_outage:
+            self.set_archive_available(True)
         for index in self.node_indexes:
             await self.damage_disk(index, "wipe")
             self.delete_witness(index)
