@@ -320,5 +320,11 @@ class EffectChecks(History):
                 [(call["type"], round(call["arrival"] - settled["time"], 1), call["reply"]) for call in calls][-8:],
             )
         if "pending" in item["payload"]["reply"] and view:
-            accepted = [parse_time(evidence["time"]) for evidence in view["evidence"] if evidence["kind"] == "pending"]
+            # The mock's 207 proves nothing, so it may be followed by a resend under the same key.
+            accepted = [
+                parse_time(evidence["time"])
+                for evidence in view["evidence"]
+                if evidence["kind"] == "pending"
+                and not ("key_retention" in contract and "HTTP 207" in (evidence["message"] or ""))
+            ]
             self.expect("accepted_and_resent", not accepted or not starts or starts[-1] <= accepted[0], *summary)
