@@ -7,11 +7,13 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
+import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,8 +34,6 @@ public final class TlsReloader<T> implements Supplier<T> {
   private final PeerTls files;
   private final String purpose;
   private final Loader<T> loader;
-  private final AtomicBoolean isChecking = new AtomicBoolean();
-  private volatile long lastCheckNs = System.nanoTime();
   private volatile T value;
   private List<ByteBuffer> loadedContents;
   private String lastError = "";
@@ -47,16 +47,25 @@ public final class TlsReloader<T> implements Supplier<T> {
     this.loader = loader;
     loadedContents = readContents();
     value = loader.loadValue();
+    var reference = new WeakReference<TlsReloader<?>>(this);
+    Thread.ofPlatform().name("tls-reloader").daemon().start(() -> pollFiles(reference));
   }
 
-  /** Never waits for a file: it starts a check, whose result a later call returns. */
+  /** Never waits for a file. */
   @Override
   public T get() {
-    if (System.nanoTime() - lastCheckNs >= CHECK_INTERVAL_NS
-        && isChecking.compareAndSet(false, true)) {
-      Thread.ofPlatform().name("tls-reloader").daemon().start(this::checkFiles);
-    }
     return value;
+  }
+
+  /**
+   * Runs until the reloader is garbage collected. It does not wait for a call of {@link #get},
+   * because the next connection can come days after a change.
+   */
+  private static void pollFiles(WeakReference<TlsReloader<?>> reference) {
+    while (!reference.refersTo(null)) {
+      LockSupport.parkNanos(CHECK_INTERVAL_NS);
+      Optional.ofNullable(reference.get()).ifPresent(TlsReloader::checkFiles);
+    }
   }
 
   synchronized void checkFiles() {
@@ -77,9 +86,6 @@ public final class TlsReloader<T> implements Supplier<T> {
         lastError = e.toString();
         LOG.warn("Keeping the previous TLS files for {}: {}", purpose, lastError);
       }
-    } finally {
-      lastCheckNs = System.nanoTime();
-      isChecking.set(false);
     }
   }
 

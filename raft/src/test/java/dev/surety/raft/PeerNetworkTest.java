@@ -220,6 +220,20 @@ class PeerNetworkTest {
     waitUntil("the client is connected", () -> client.isReachable("server"));
   }
 
+  @Test
+  void loadsReplacedTlsFilesBeforeTheNextConnection() throws Exception {
+    PeerTls tls = createCertificate("old");
+    PeerTls renewed = createCertificate("renewed");
+    var loadCount = new AtomicInteger();
+    var reloader = new TlsReloader<>(tls, "the test", loadCount::incrementAndGet);
+
+    Files.write(tls.certificateFile(), Files.readAllBytes(renewed.certificateFile()));
+    Files.write(tls.keyFile(), Files.readAllBytes(renewed.keyFile()));
+
+    waitUntil("the files are loaded without a call of get", () -> loadCount.get() == 2);
+    waitUntil("get returns the new value", () -> reloader.get() == 2);
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"key", "authority", "truncated certificate"})
   void loadsNoTlsFilesThatDoNotFitEachOther(String wrongFile) throws Exception {
