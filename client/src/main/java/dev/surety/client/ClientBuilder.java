@@ -51,7 +51,10 @@ public final class ClientBuilder {
     return this;
   }
 
-  /** Reads the first line of {@code file} that is not blank, now and then up to once a second. */
+  /**
+   * Reads the first line of {@code file} that is not blank, now and then up to once a second.
+   * Replace the file by a rename, because a part of a token gets 401. A pipe is read only once.
+   */
   public ClientBuilder tokenFile(Path file) {
     return token(new TokenFile(file));
   }

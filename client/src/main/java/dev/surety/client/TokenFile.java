@@ -33,9 +33,11 @@ final class TokenFile implements Supplier<String> {
   public String get() {
     if (System.nanoTime() - readNs >= MAX_AGE_NS) {
       try {
-        token = readToken();
+        if (Files.isRegularFile(file)) { // A second read of a named pipe or a terminal would block.
+          token = readToken();
+        }
       } catch (IllegalArgumentException e) {
-        // The file is being replaced, or was deleted after the start. The last token stays in use.
+        // The file is being replaced. The last token stays in use.
       }
       readNs = System.nanoTime();
     }

@@ -12,6 +12,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -49,6 +51,23 @@ class ReplacedFilesTest extends NodeTestBase {
       Files.delete(file);
       Thread.sleep(1_100);
       assertThat(canRead(client)).isTrue();
+    }
+  }
+
+  @Test
+  void clientReadsANamedPipeOnlyOnce() throws Exception {
+    Path pipe = directory.resolve("token");
+    assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+    Thread.ofPlatform()
+        .daemon()
+        .start(new FutureTask<>(() -> Files.writeString(pipe, TestNode.TOKEN)));
+    try (SuretyClient client =
+        createBuilder("http://127.0.0.1:" + api.port()).tokenFile(pipe).build()) {
+      Thread.sleep(1_100);
+
+      assertThat(CompletableFuture.supplyAsync(() -> canRead(client)))
+          .succeedsWithin(Duration.ofSeconds(60))
+          .isEqualTo(true);
     }
   }
 
