@@ -264,6 +264,19 @@ class OverloadTest {
   }
 
   @Test
+  void stopsTheGrowthOfTheBacklogAfterADeployDuringOverload() {
+    assertThat(measureBacklogGrowth(() -> {})).isLessThan(10_000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Each change of workers makes the whole backlog that of a deploy",
+      withExceptions = AssertionError.class)
+  void stopsTheGrowthOfTheBacklogWhileWorkersKeepChanging() {
+    assertThat(measureBacklogGrowth(this::replaceWorker)).isLessThan(10_000);
+  }
+
+  @Test
   void admitsFewerAppendsIfEachHasManyObligations() {
     fixture.processor =
         event ->
@@ -336,6 +349,23 @@ class OverloadTest {
   }
 
   /** Offers 4,000 appends a second for 30 s, and keeps the replies of the last 10 s. */
+  /** Returns the growth of the open obligations from 40 to 70 s after a deploy during overload. */
+  private long measureBacklogGrowth(Runnable after40Seconds) {
+    runWithPermits(120);
+    replaceWorker();
+    offerAppends(400, 400, () -> grantPermits(120));
+    long initialOpenCount = countOpen();
+    after40Seconds.run();
+    offerAppends(300, 400, () -> grantPermits(120));
+    return countOpen() - initialOpenCount;
+  }
+
+  private long countOpen() {
+    return fixture.partition.getState().getProviderCounts().values().stream()
+        .mapToLong(ProviderCounts::getOpenCount)
+        .sum();
+  }
+
   private void runWithPermits(int permitsPerCommit) {
     offerAppends(200, 400, () -> grantPermits(permitsPerCommit));
     replies.clear();
