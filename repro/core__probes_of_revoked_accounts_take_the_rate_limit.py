@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """The probes of accounts with revoked tokens take most of a provider's rate limit, and healthy accounts fall behind.
 
-1. A provider allows 200 requests/s. 2,000 accounts (3% of the brief's projects) answer 401, and each has one obligation.
+1. A provider allows 200 requests/s. 2,000 accounts answer 401, and each has one obligation.
 2. After each of them has been called, healthy accounts get 140 obligations a second for 30 s.
 
 Expected: the effects of healthy accounts have a p99 under 5 s. Without the trigger, only 20 accounts answer 401.
