@@ -14,6 +14,7 @@ Each run has two node kills, a kill of all nodes, a pause, two deploys and two r
 | 1 | Before the fixes below | 5,407 | 70 | 0 |
 | 2 | After | 5,103 | 65 | 0 |
 | 3 | After | 5,080 | 72 | 0 |
+| 4 | After the second fix for reviewers | 4,970 | 87 | 0 |
 
 Each unknown outcome is of a documented kind: a missing message or comment without the promise that none is deleted, or a reviewer who had already left the list.
 Text with mentions, `$(HOME)`, backticks and form syntax stayed text. Fourteen bad payloads each got an error that names the field or the cause, or waited for a correction.
@@ -31,8 +32,8 @@ The mock can only confirm what its author believes, so the finds came from users
 | `&` in a Slack `markdown` block became `&amp;`, which breaks a link's query | PostHog/posthog pull request 95054, measured on a workspace | Only `<` and `>` are escaped there |
 
 For an ignored reviewer, `declined` would be false if another name took effect. `unknown` would find no event, and repeat the request until its TTL.
-Two cases still count as fulfilled without the name in the reply. A `[bot]` login may never be listed (gitbutlerapp/gitbutler pull request 15835), and a team can be replaced by its members, so a missing team counts if a further user is listed.
-GitHub's support says that an unknown team gets 422 (quoted in sourcegraph/sourcegraph-public-snapshot pull request 50119). If GitHub ignores a bot, or a team beside another pending reviewer, the outcome is still a false `fulfilled`, whose result lacks that name.
+A `[bot]` login may never be listed (gitbutlerapp/gitbutler pull request 15835), and a team can be replaced by its members. The first fix therefore counted both as fulfilled without their names in the reply.
+That was an inference, since GitHub is also reported to ignore bots. Now every name has to be listed, at the price of an unknown outcome for such a request that did work.
 
 slackapi/bolt-python issue 783 confirms the mock's assumption that a reply's `ts` lists only that reply. The Kubernetes and Stripe proofs were read against the project's earlier notes on those vendors, without new sources, and no fault was found.
 
@@ -127,6 +128,7 @@ The commands were taken from the pages by a script, and ran in a network namespa
 
 ## Files as people save them
 
-A generator wrote 102 variants of an events file, as JSON Lines and as an array, and 31 of a provider file: line ends, byte order marks, encodings, spellings and typing errors.
+A generator wrote 102 variants of an events file, as JSON Lines and as an array, and 31 of a provider file: line ends, scripts, spellings and typing errors.
 None was misread. Changed values inside `data` are stored as they are, and each malformed file was refused with its line.
 One valid file was refused: `messages_never_deleted: TRUE`, although the contract's booleans accept that spelling. It is now accepted.
+Both files were also saved in three Windows encodings. UTF-8 with a byte order mark works, and so does a provider file in UTF-16. The others are refused with the encoding as the cause.

@@ -192,9 +192,9 @@ class VendorOperationsTest {
           'reviewers':['ada'] | 201 | [] | [] | PENDING
           'reviewers':['ada'] | 200 | [] | [] | PENDING
           'reviewers':['ada','typo'] | 201 | [{'login':'ada'}] | [] | PENDING
-          'reviewers':['lint[bot]'] | 201 | [] | [] | APPLIED
+          'reviewers':['lint[bot]'] | 201 | [] | [] | PENDING
           'team_reviewers':['core'] | 201 | [] | [{'slug':'core'}] | APPLIED
-          'team_reviewers':['core'] | 201 | [{'login':'member'}] | [] | APPLIED
+          'team_reviewers':['core'] | 201 | [{'login':'member'}] | [] | PENDING
           'reviewers':['ada'],'team_reviewers':['core'] | 201 | [{'login':'ada'}] | [] | PENDING
           """)
   void fulfilsNoReviewRequestWhoseNameGitHubIgnored(
