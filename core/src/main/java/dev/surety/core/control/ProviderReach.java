@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * Finds the provider accounts that this node cannot reach while another node can.
  *
  * <p>A node without leaders makes no calls, so it cannot see such a fault end. The fault therefore
- * lapses after as long as it had lasted, and the node is unverified until a call succeeds.
+ * lapses after as long as it had lasted, and the node is unverified until a call succeeds, or until
+ * it has had time for one: its leaders may never call that account.
  */
 public final class ProviderReach {
   /**
@@ -27,15 +28,20 @@ public final class ProviderReach {
   private static final long MIN_FAULT_MS = 5_000;
   private static final long MAX_FAULT_MS = 600_000;
 
+  /** Covers the wait for the first leader after a fault, and that leader's first calls. */
+  private static final long MAX_UNVERIFIED_MS = 15_000;
+
   /** {@code witnessId} reached the account. A call without a reply is overdue after this time. */
   private record Finding(String witnessId, long overdueMs) {}
 
   private Map<AccountId, Finding> findings = Map.of();
   private String fault = "";
+  private boolean isUnverified;
 
   public void compareCalls(NodeStatus own, List<NodeStatus> others) {
     Map<AccountId, Finding> nextFindings = new HashMap<>();
     fault = "";
+    isUnverified = false;
     for (AccountCalls calls : own.getSignals().getAccountsList()) {
       if (!calls.hasFailing()) {
         continue;
@@ -46,7 +52,9 @@ public final class ProviderReach {
               : findWitness(calls, others);
       if (finding != null) {
         nextFindings.put(calls.getId(), finding);
-        if (!hasLapsed(calls.getFailing(), finding.overdueMs())) {
+        long lapsedMs = computeLapsedMs(calls.getFailing(), finding.overdueMs());
+        isUnverified |= lapsedMs < MAX_UNVERIFIED_MS;
+        if (lapsedMs < 0) {
           fault = describeFault(calls.getId(), finding);
         }
       }
@@ -60,7 +68,7 @@ public final class ProviderReach {
   }
 
   public boolean isUnverified() {
-    return !findings.isEmpty();
+    return isUnverified;
   }
 
   /**
@@ -87,10 +95,12 @@ public final class ProviderReach {
     return null;
   }
 
-  private static boolean hasLapsed(FailingCalls calls, long overdueMs) {
+  /** Returns the time since the fault lapsed, which is negative before that. */
+  private static long computeLapsedMs(FailingCalls calls, long overdueMs) {
     long ageMs = getLastFailureAgeMs(calls, overdueMs);
     return ageMs
-        >= overdueMs + Math.clamp(calls.getFirstAgeMs() - ageMs, MIN_FAULT_MS, MAX_FAULT_MS);
+        - overdueMs
+        - Math.clamp(calls.getFirstAgeMs() - ageMs, MIN_FAULT_MS, MAX_FAULT_MS);
   }
 
   private static long getLastFailureAgeMs(FailingCalls calls, long overdueMs) {

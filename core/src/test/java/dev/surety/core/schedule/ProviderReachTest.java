@@ -150,6 +150,21 @@ class ProviderReachTest extends SchedulingFixture {
   }
 
   @Test
+  void nodeDoesNotStayUnverifiedForAnAccountThatGetsNoMoreCalls() {
+    lanes.provider = request -> request.stream().startsWith("1-") ? TIMEOUT : APPLIED;
+    runLoad(3, 120);
+    var failingStatus = createStatus(1);
+    ProviderReach reach = reaches.get(1);
+
+    reach.compareCalls(increaseAges(failingStatus, 12_000), List.of());
+    assertThat(reach.getFault()).isEmpty();
+    assertThat(reach.isUnverified()).isTrue();
+
+    reach.compareCalls(increaseAges(failingStatus, 30_000), List.of());
+    assertThat(reach.isUnverified()).isFalse();
+  }
+
+  @Test
   void outageOfTheProviderAccusesNoNode() {
     List<Reply> failures =
         List.of(
@@ -201,6 +216,17 @@ class ProviderReachTest extends SchedulingFixture {
         }
       }
     }
+  }
+
+  private static NodeStatus increaseAges(NodeStatus status, long elapsedMs) {
+    var builder = status.toBuilder();
+    var calls = builder.getSignalsBuilder().getAccountsBuilder(0).getFailingBuilder();
+    calls
+        .setFirstAgeMs(calls.getFirstAgeMs() + elapsedMs)
+        .setPrecedingAgeMs(calls.getPrecedingAgeMs() + elapsedMs)
+        .setLastFailedAgeMs(calls.getLastFailedAgeMs() + elapsedMs)
+        .clearUnansweredAgeMs();
+    return builder.build();
   }
 
   private NodeStatus createStatus(int index) {
