@@ -194,7 +194,7 @@ execute_phase() {
         "-Dtest.seed=$SURETY_SEED"
       ;;
     # Ports 12000 to 15999 belong to the unit tests, and higher ones to PortRange.
-    repro) repro/run.py --listed --port 10000 --jobs "$((core_count > 48 ? 5 : core_count / 12 + 1))" ;;
+    repro) repro/run.py --port 10000 --jobs "$((core_count > 48 ? 5 : core_count / 12 + 1))" ;;
     console) npm run test:console ;;
     console-firefox) npm run test:console:firefox ;;
     vendor-sdks) npm run test:vendor-sdks ;;

@@ -2,7 +2,7 @@
 
 Each file records one decision: the problem, every option with its numbers, what failed, and the choice. An entry describes the code at the time that it was written. [The manual](../README.md) describes the product today.
 
-[bugs/](bugs) has one file for each bug that was found. [experiments/](experiments) has the prototypes, the patches of options that lost, and the measuring scripts that the entries link to.
+[bugs/](bugs) has one file for each bug that was found. Commit `a0b9edf3` has [the scripts](repro-scripts.md) that they name. [experiments/](experiments) has the prototypes, the patches of options that lost, and the measuring scripts that the entries link to.
 
 ## Start here
 

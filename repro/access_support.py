@@ -1,13 +1,10 @@
 """Starts nodes with a chosen heap, creates scoped tokens, and measures another client's appends."""
 import http.client
-import itertools
 import json
 import os
 import pathlib
 import subprocess
 import sys
-import threading
-import time
 from typing import Any, NoReturn, Optional
 
 sys.dont_write_bytecode = True
@@ -94,43 +91,6 @@ def describe_exits(deployment: support.Deployment) -> list[str]:
             cause = " (OutOfMemoryError)" if "OutOfMemoryError" in child.log_file.read_text(errors="replace") else ""
             descriptions.append(f"{node['name']} exited with {child.returncode}{cause}")
     return descriptions
-
-
-class AppendProbe:
-    """Another project's client. It appends one small event at a time to 24 streams in turn, and retries on any node."""
-
-    def __init__(self, deployment: support.Deployment) -> None:
-        self.deployment = deployment
-        self.longest_delay_s = 0.0
-        self.start_time = time.monotonic()
-        self.is_stopped = False
-        threading.Thread(target=self.append_events, daemon=True).start()
-
-    def append_events(self) -> None:
-        node_indexes = itertools.cycle(range(len(self.deployment.nodes)))
-        for index in itertools.count():
-            self.start_time = time.monotonic()
-            event = {"id": f"probe-{index}", "type": "probe", "data": {f"key-{index}": 1}}
-            while (
-                not self.is_stopped
-                and send_request(
-                    "POST",
-                    f"/v1/streams/other-{index % 24}/events",
-                    self.deployment.token,
-                    event,
-                    next(node_indexes),
-                    timeout_s=6,
-                )[0]
-                != 200
-            ):
-                time.sleep(0.1)
-            if self.is_stopped:
-                return
-            self.longest_delay_s = self.get_longest_delay_s()
-            time.sleep(0.02)
-
-    def get_longest_delay_s(self) -> float:
-        return max(self.longest_delay_s, time.monotonic() - self.start_time)
 
 
 def finish_check(is_correct: bool, expected: str, actual: str) -> NoReturn:

@@ -4,7 +4,6 @@ import os
 import pathlib
 import subprocess
 import sys
-import time
 import urllib.error
 import urllib.request
 from typing import Any
@@ -73,36 +72,3 @@ def send_request(
         return error.code, error.read().decode()
     except OSError as error:
         return 0, str(error)
-
-
-def list_exited_nodes(deployment: support.Deployment) -> list[dict[str, Any]]:
-    return [node for node in deployment.nodes if node["child"].poll() is not None]
-
-
-def restart_exited_nodes(deployment: support.Deployment) -> list[int]:
-    """Returns the exit codes of the nodes that it started again."""
-    exit_codes = []
-    for node in list_exited_nodes(deployment):
-        exit_codes.append(node["child"].returncode)
-        lines = node["child"].log_file.read_text().splitlines()
-        print(
-            f"{node['name']} exited with {exit_codes[-1]}:",
-            *[line[:200] for line in lines if "Error" in line or "Exception" in line][-3:],
-            sep="\n  ",
-            flush=True,
-        )
-        node["child"] = deployment.start_command(node["arguments"])
-    return exit_codes
-
-
-def count_exits_after_restarts(
-    deployment: support.Deployment, round_count: int = 2, timeout_s: float = 30
-) -> list[int]:
-    """Restarts the exited nodes round_count times, and returns how many nodes were down before and after each round."""
-    time.sleep(5 if list_exited_nodes(deployment) and len(deployment.nodes) > 1 else 0)
-    counts = [len(list_exited_nodes(deployment))]
-    while counts[-1] and len(counts) <= round_count:
-        restart_exited_nodes(deployment)
-        support.wait_until(lambda: len(list_exited_nodes(deployment)) > len(deployment.nodes) // 2, timeout_s)
-        counts.append(len(list_exited_nodes(deployment)))
-    return counts

@@ -120,15 +120,6 @@ def create_event(event_id: str, provider: str, target: str = "customer", **optio
     }
 
 
-def list_obligations(deployment: scenario.Deployment, stream: str, state: str = "all") -> list[dict[str, Any]]:
-    return deployment.request_json(f"/v1/streams/{stream}/obligations?state={state}&limit=1000")["obligations"]
-
-
 def list_outcomes(deployment: scenario.Deployment, stream: str) -> list[str]:
     """Returns each recorded outcome, or its reason if it is `failed`."""
     return [data.get("reason") or data["outcome"] for data in deployment.read_data(stream, support.SETTLED)]
-
-
-def run_operator_command(deployment: scenario.Deployment, *arguments: str) -> None:
-    result = deployment.run_command(*arguments)
-    support.require_precondition(result.returncode == 0, f"{' '.join(arguments)} succeeds: {result.stderr[-300:]}")

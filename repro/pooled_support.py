@@ -43,7 +43,6 @@ public class PoolProcessor implements Processor {
     }
   }
 }"""
-SENT_PROVIDER = "surety.streams"
 
 
 class Deployment(scenario.Deployment):
@@ -52,9 +51,6 @@ class Deployment(scenario.Deployment):
         self.archive = directory / "archive"
         self.class_directories: dict[int, str] = {}
         self.start_time = time.monotonic()
-
-    def log_step(self, text: str) -> None:
-        print(f"{time.monotonic() - self.start_time:6.1f} {text}", flush=True)
 
     def start_version(self, version: int) -> Any:
         if version not in self.class_directories:
@@ -91,15 +87,6 @@ class Deployment(scenario.Deployment):
 
     def find_processor(self) -> Optional[Document]:
         return next(iter(self.request_json("/v1/cluster")["processors"]), None)
-
-    def restore_cluster(self, *options: str) -> None:
-        for node in self.nodes:
-            node["child"].kill()
-        for node in self.nodes:
-            node["child"].wait()
-            shutil.rmtree(get_data_directory(node))
-            node["child"] = self.start_command([*node["arguments"], "--restore-from", str(self.archive), *options])
-        require_precondition(self.wait_until_ready(120), "the restored nodes are ready within 120 s")
 
     def list_effects(self, stream: str) -> list[Document]:
         return [call.payload for call in list(self.provider.effects) if call.stream == stream]

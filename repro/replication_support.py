@@ -200,12 +200,6 @@ class Node:
     def is_ready(self) -> bool:
         return self.send_request("/health/ready", timeout_s=2)[0] == 200
 
-    def get_readiness_detail(self) -> str:
-        if self.has_exited():
-            return f"exit code {self.process.returncode}: {self.find_log_line('ERROR') or self.find_log_line('')}"
-        body = self.send_request("/health/ready", timeout_s=2)[1]
-        return str(body.get("detail", body) if isinstance(body, dict) else body)
-
     def find_log_line(self, text: str) -> str:
         """Returns the start of the last line that contains text, or an empty string."""
         lines = [line for line in self.log_file.read_text(errors="replace").splitlines() if text in line]
@@ -248,17 +242,6 @@ class Cluster:
         for node in self.nodes:
             node.start_process()
         require_precondition(wait_until_ready(self.nodes, 60), "the nodes are ready within 60 s")
-
-    def create_replacement(self, replaced: Node) -> Node:
-        """Returns a node with the same id, an empty data directory and its own ports, as on another machine."""
-        index = len(self.nodes)
-        node = Node(self, index)
-        node.name = replaced.name
-        node.peers = replaced.peers.replace(
-            f":{support.PEER_PORT + self.nodes.index(replaced)}", f":{support.PEER_PORT + index}"
-        )
-        self.nodes.append(node)
-        return node
 
     def start_worker(self) -> None:
         self.workers.append(

@@ -14,7 +14,6 @@ import blackbox
 import support
 
 HAS_TRIGGER = "--without-trigger" not in sys.argv
-OPERATOR_ACTION = "surety.operator.action"
 
 
 def compile_processor(
@@ -97,14 +96,6 @@ def run_cli(deployment: support.Deployment, *arguments: str) -> list[Any]:
     result = deployment.run_command(*arguments, "--json")
     support.require_precondition(result.returncode == 0, f"surety {' '.join(arguments)} succeeds: {result.stderr}")
     return [json.loads(line) for line in result.stdout.splitlines()]
-
-
-def retry_parked_rebuild(deployment: support.Deployment, stream: str) -> None:
-    """Lets the running code rebuild a state that rolled-back code has rebuilt, if the stream waits for that."""
-    failure = deployment.wait_until_processed(stream)["failure"] or {}
-    if "Rolled-back code has rebuilt" in failure.get("error", ""):
-        run_cli(deployment, "processors", "retry-parked", "billing", "--stream", stream)
-    support.require_precondition(not deployment.wait_until_processed(stream)["lag"], "the stream is not parked")
 
 
 def restart_node(deployment: support.Deployment, node: dict[str, Any]) -> None:

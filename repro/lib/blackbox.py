@@ -1,7 +1,6 @@
 """An outside mock provider, client and checker. They use only documented interfaces, and loopback addresses only.
 """
 import collections
-import contextlib
 import http.client
 import http.server
 import json
@@ -13,18 +12,15 @@ import socket
 import struct
 import subprocess
 import sys
-import tempfile
 import threading
 import time
 import urllib.error
 import urllib.parse
 import urllib.request
 import zipfile
-from concurrent.futures import ThreadPoolExecutor
-from typing import Any, Callable, Iterator, NoReturn, Optional
+from typing import Any, NoReturn, Optional
 
 LAUNCHER = "bin/surety"
-CALL_TIMEOUT_S = 0.5
 LATE_DELAY_S = 2.0
 LOOKUP_LAG_S = 0.5
 REQUEST_LIFETIME_S = 3.0
@@ -64,24 +60,6 @@ def finish(passed: bool, figure: str) -> NoReturn:
 def require_launcher() -> None:
     if not os.access(LAUNCHER, os.X_OK):
         finish(False, f"{LAUNCHER} does not exist")
-
-
-def run_report(*arguments: str) -> dict[str, Any]:
-    """Runs a product command with --report and returns the report."""
-    require_launcher()
-    with tempfile.TemporaryDirectory() as directory:
-        path = pathlib.Path(directory, "report.json")
-        exit_code = subprocess.run([LAUNCHER, *arguments, "--report", str(path)]).returncode
-        if exit_code or not path.exists():
-            finish(False, f"{' '.join(arguments)}: exit code {exit_code}, report written: {path.exists()}")
-        return json.loads(path.read_text())
-
-
-def check_limits(report: dict[str, Any], maximums: dict[str, float], minimums: dict[str, float]) -> NoReturn:
-    maximums = {"violations": 0, **maximums}
-    misses = [name for name, limit in maximums.items() if report.get(name, float("inf")) > limit]
-    misses += [name for name, limit in minimums.items() if report.get(name, float("-inf")) < limit]
-    finish(not misses, " ".join(f"{name}={report.get(name)}" for name in misses or [*maximums, *minimums]))
 
 
 class Provider(http.server.ThreadingHTTPServer):
@@ -240,70 +218,9 @@ class Cluster:
         self.restarted.append(child)
         process["pid"] = child.pid
 
-    def deploy_workers(self) -> None:
-        for worker in self.workers:
-            self.kill_process(worker)
-        for worker in self.workers:
-            self.start_process(worker)
-
 
 def get_events_path(stream: str) -> str:
     return f"/v1/streams/{urllib.parse.quote(stream, safe='')}/events"
-
-
-@contextlib.contextmanager
-def start_cluster(ambiguous_share: float = 0.0) -> Iterator[tuple[Cluster, Provider]]:
-    require_launcher()
-    provider = Provider(ambiguous_share)
-    threading.Thread(target=provider.serve_forever, daemon=True).start()
-    with tempfile.TemporaryDirectory() as directory:
-        config_path = pathlib.Path(directory, "providers.yaml")
-        config_path.write_text(
-            json.dumps(
-                {
-                    "providers": {
-                        name: add_declarations(
-                            {
-                                "connector": "http",
-                                "url": f"http://127.0.0.1:{provider.server_port}/{name}",
-                                "rate_limit": f"{RATE_LIMIT}/s",
-                                "call_timeout": f"{int(CALL_TIMEOUT_S * 1000)}ms",
-                                "contract": contract,
-                            }
-                        )
-                        for name, contract in CONTRACTS.items()
-                    }
-                }
-            )
-        )
-        description_path = pathlib.Path(directory, "data", "cluster.json")
-        launcher = subprocess.Popen(
-            [
-                LAUNCHER,
-                "cluster",
-                "up",
-                "--data",
-                str(description_path.parent),
-                "--port",
-                os.environ.get("REPRO_PORT", "9400"),
-                "--config",
-                str(config_path),
-            ]
-        )
-        cluster = None
-        try:
-            deadline = time.monotonic() + 600
-            while not description_path.exists():
-                if launcher.poll() is not None or time.monotonic() > deadline:
-                    finish(False, f"cluster up wrote no cluster.json (exit code {launcher.poll()})")
-                time.sleep(0.2)
-            cluster = Cluster(json.loads(description_path.read_text()))
-            yield cluster, provider
-        finally:
-            for child in cluster.restarted if cluster else []:
-                child.kill()
-            launcher.terminate()
-            launcher.wait(60)
 
 
 def find_violations(
@@ -340,87 +257,3 @@ def find_violations(
                 last_indexes[lane] = effect_indexes[key]
     violations["effect_without_obligation"] += len(effect_counts)
     return +violations
-
-
-def find_mismatches(
-    streams: dict[str, list[dict[str, Any]]], requested: dict[str, dict[str, Any]], requests: dict[str, dict[str, Any]]
-) -> collections.Counter:
-    """Checks obligations, outcomes and provider requests against the effect that each event id asked for."""
-    violations: collections.Counter = collections.Counter()
-    for stream, records in streams.items():
-        events = [record["event"] for record in records]
-        outcomes = {
-            event["data"]["obligation_id"]: event["data"]["outcome"]
-            for event in events
-            if event["type"] == "surety.obligation.settled"
-        }
-        for item in (event["data"] for event in events if event["type"] == "surety.obligation.recorded"):
-            effect = requested[item["payload"]["event_id"]]
-            expected = (effect["provider"], effect["target"], effect["payload"])
-            for actual in (item, requests.get(item["idempotency_key"], item)):
-                violations["wrong_content"] += expected != (
-                    actual["provider"],
-                    actual["target"],
-                    actual["payload"]["payload"],
-                )
-                violations["wrong_stream"] += actual.get("stream", stream) != stream
-            allowed = {None, "failed" if effect["payload"]["decline"] else "fulfilled", effect["ttl_ms"] and "expired"}
-            violations["unjustified_outcome"] += outcomes.get(item["obligation_id"]) not in allowed
-    return +violations
-
-
-def run_workload(inject_faults: Callable[[Cluster], None], duration_s: int, rate_per_s: int = 100) -> NoReturn:
-    generator = random.Random(11)
-    names = [f"projekt {index}/ü" for index in range(400)]
-    weights = [(index + 1) ** -0.7 for index in range(len(names))]
-    events = [
-        (
-            generator.choices(names, weights)[0],
-            {
-                "id": f"event-{index}",
-                "type": "effect.requested",
-                "data": {
-                    "effects": [
-                        {
-                            "provider": generator.choice(list(CONTRACTS)),
-                            "target": generator.choice("ab"),
-                            "payload": {"index": index, "decline": index % 50 == 0},
-                            "ttl_ms": generator.choice([None, None, 400, 1500]),
-                        }
-                    ]
-                },
-            },
-        )
-        for index in range(duration_s * rate_per_s)
-    ]
-    with start_cluster(ambiguous_share=0.08) as (cluster, provider), ThreadPoolExecutor(200) as pool:
-        faults = pool.submit(inject_faults, cluster)
-        start, futures = time.monotonic(), {}
-        for index, (stream, event) in enumerate(events):
-            time.sleep(max(0.0, start + index / rate_per_s - time.monotonic()))
-            futures[stream, event["id"]] = pool.submit(cluster.request_json, get_events_path(stream), event)
-        acknowledged = {key: future.result()["offsets"][0] for key, future in futures.items()}
-        faults.result()
-        used_names = sorted({stream for stream, _ in events})
-        deadline = time.monotonic() + 120
-        while True:
-            streams = dict(zip(used_names, pool.map(cluster.read_stream, used_names)))
-            outcomes = collections.Counter(
-                record["event"]["data"]["outcome"]
-                for records in streams.values()
-                for record in records
-                if record["event"]["type"] == "surety.obligation.settled"
-            )
-            if outcomes.total() >= len(events) or time.monotonic() > deadline:
-                break
-            time.sleep(2)
-        time.sleep(LATE_DELAY_S + 1)
-        requested = {event["id"]: event["data"]["effects"][0] for _, event in events}
-        violations = (
-            find_violations(streams, acknowledged, provider.effects)
-            + provider.violations
-            + find_mismatches(streams, requested, provider.requests)
-        )
-        if outcomes["expired"] > len(events) * 0.3:  # half of the events have a short TTL
-            violations["expired_share"] = 1
-    finish(not violations, f"violations={dict(violations)} outcomes={dict(outcomes)} of {len(events)}")

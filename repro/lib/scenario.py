@@ -24,35 +24,12 @@ import urllib.parse
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Any, Callable, Collection, Iterable, Iterator, NamedTuple, NoReturn, Optional
 
-LIBRARY_DIRECTORY = pathlib.Path(__file__).resolve().parent
 import blackbox
 import support
 from support import require_precondition, wait_until
 
 HAS_TRIGGER = "--without-trigger" not in sys.argv[1:]
 KEYLESS_CONTRACT = {"lookup_lag": "500ms", "request_lifetime": "3s"}
-# Like the example processor "relay", with a blocking time and a payload size that the event specifies.
-CONFIGURABLE_SOURCE = """
-@ProcessorSpec(id = "configurable", start = StartPosition.EARLIEST, eventTypes = "configurable.requested")
-public class ConfigurableProcessor implements Processor {
-  static final StateKey<Long> EVENT_COUNT = StateKey.of("event_count", Long.class);
-
-  public void process(Event event, ProcessorContext context) {
-    var data = event.data();
-    long remainingMs = data.path("sleep_until_epoch_ms").asLong() - System.currentTimeMillis();
-    try {
-      Thread.sleep(Math.max(data.path("sleep_ms").asLong(), remainingMs));
-    } catch (InterruptedException exception) {
-      throw new IllegalStateException(exception);
-    }
-    long eventCount = context.get(EVENT_COUNT).orElse(0L) + 1;
-    context.set(EVENT_COUNT, eventCount);
-    var effect = data.get("effects").get(0);
-    String padding = "x".repeat(data.path("padding_bytes").asInt());
-    context.recordObligation(Obligation.of(effect.get("provider").asText(), effect.get("target").asText(),
-        Map.of("event_id", event.id(), "event_count", eventCount, "padding", padding)));
-  }
-}"""
 
 Document = dict[str, Any]
 Response = Optional[tuple[int, Any]]  # status and a JSON document or plain text; None never answers
@@ -276,43 +253,6 @@ class Deployment(support.Deployment):
             node["child"].terminate()
         for node in nodes:
             node["child"].wait(60)
-
-    def wait_until_leader(self, node_id: str) -> None:
-        def is_leader() -> bool:
-            return any(partition["leader"] == node_id for partition in self.request_json("/v1/cluster")["partitions"])
-
-        require_precondition(wait_until(is_leader, 30), f"{node_id} leads a partition within 30 s")
-
-    def list_exited_nodes(self) -> list[Document]:
-        return [node for node in self.nodes if node["child"].poll() is not None]
-
-    def fail_if_node_exited(self, trigger_time: float) -> None:
-        if not self.list_exited_nodes():
-            return
-        elapsed_s = time.monotonic() - trigger_time
-        wait_until(lambda: len(self.list_exited_nodes()) == len(self.nodes), 10)
-        exited_nodes = self.list_exited_nodes()
-        for node in exited_nodes:
-            lines = [
-                line for line in node["child"].log_file.read_text(errors="replace").splitlines() if line[:1].strip()
-            ]
-            print(f"{node['name']} exited with {node['child'].returncode}: {''.join(lines[-1:])[-200:]}")
-        finish_check(False, f"node_exits={len(exited_nodes)} (limit 0) first_exit_s={elapsed_s:.1f}", {})
-
-    def preload_library(self, node_id: str, source_file: pathlib.Path, **variables: Any) -> None:
-        """Compiles source_file, and sets LD_PRELOAD and variables for every process of node_id."""
-        library_file = self.directory / f"{source_file.stem}.so"
-        result = subprocess.run(["cc", "-O2", "-shared", "-fPIC", "-o", str(library_file), str(source_file), "-ldl"])
-        require_precondition(result.returncode == 0, f"{source_file.name} compiles")
-        self.command_prefixes[node_id] = [
-            "env",
-            f"LD_PRELOAD={library_file}",
-            *(f"{name}={value}" for name, value in variables.items()),
-        ]
-
-    def compile_processors(self) -> str:
-        """Returns the --processors value for the examples and ConfigurableProcessor."""
-        return f"{support.get_distribution_directory()}/examples/surety-examples.jar,{self.compile_class(CONFIGURABLE_SOURCE)}"
 
     def start_workers(self, worker_count: int, processors: Optional[str] = None) -> list[subprocess.Popen]:
         workers = [self.start_worker(processors) for _ in range(worker_count)]

@@ -4,7 +4,6 @@ The working directory is the product's root. A check uses 20 ports from REPRO_PO
 """
 import contextlib
 import http.server
-import json
 import os
 import pathlib
 import re
@@ -54,10 +53,6 @@ def require_precondition(value: Any, description: str) -> None:
         sys.exit(2)
 
 
-def report_failures(failures: list[str], success_message: str) -> NoReturn:
-    blackbox.finish(not failures, "; ".join(failures) or success_message)
-
-
 def get_distribution_directory() -> str:
     return "." if os.path.exists("lib/surety-sdk.jar") else "cli/target/surety"
 
@@ -94,10 +89,6 @@ class ScriptedProvider(http.server.ThreadingHTTPServer):
         self.effects.setdefault(request.key, request.body)
         return encode_response(200, b"{}")
 
-    def get_payloads(self, stream: str) -> list[Any]:
-        documents = [json.loads(body) for body in list(self.effects.values())]
-        return [document["payload"] for document in documents if document["stream"] == stream]
-
     def get_configuration(self, **settings: Any) -> dict[str, Any]:
         return {
             "connector": "http",
@@ -129,27 +120,6 @@ def encode_response(status: int, body: bytes, headers: bytes = b"") -> bytes:
         headers,
         body,
     )
-
-
-class ContractProvider(blackbox.Provider):
-    """blackbox.Provider on PROVIDER_PORT."""
-
-    def server_bind(self) -> None:
-        self.server_address = ("127.0.0.1", PROVIDER_PORT)
-        super().server_bind()
-
-    def start_serving(self, scheme: str = "http", **settings: Any) -> dict[str, Any]:
-        """Returns the configuration of one provider for each contract."""
-        threading.Thread(target=self.serve_forever, daemon=True).start()
-        return {
-            name: {
-                "connector": "http",
-                "url": f"{scheme}://127.0.0.1:{PROVIDER_PORT}/{name}",
-                "contract": contract,
-                **settings,
-            }
-            for name, contract in blackbox.CONTRACTS.items()
-        }
 
 
 class Deployment(blackbox.Cluster):
@@ -227,9 +197,6 @@ class Deployment(blackbox.Cluster):
             [blackbox.LAUNCHER, *arguments, *self.get_connection_options()], capture_output=True, text=True, timeout=60
         )
 
-    def apply_providers(self, providers: dict[str, Any]) -> subprocess.CompletedProcess:
-        return self.run_command("providers", "apply", self.write_providers(providers, "changed.yaml"))
-
     def compile_class(self, source: str) -> str:
         """Compiles one public class against the product's jars and returns the output directory."""
         output_directory = tempfile.mkdtemp(dir=self.directory)
@@ -247,17 +214,6 @@ class Deployment(blackbox.Cluster):
         return [
             record["event"].get("data") for record in self.read_stream(stream) if record["event"]["type"] == event_type
         ]
-
-    def wait_until_processed(self, stream: str) -> dict[str, Any]:
-        """Returns the status of the stream's only processor, once it has no lag or is parked."""
-
-        def find_status() -> Optional[dict[str, Any]]:
-            statuses = self.request_json(f"/v1/streams/{stream}")["processors"]
-            return next((item for item in statuses if not item["lag"] or (item["failure"] or {}).get("parked")), None)
-
-        status = wait_until(find_status, 40)
-        require_precondition(status, f"the events of stream {stream} are processed within 40 s")
-        return status
 
     def request_effect(self, stream: str, event_id: str, provider: str) -> None:
         """Appends an event for which the example processor "relay" records one obligation."""

@@ -50,7 +50,7 @@ public final class WorkerMain {
   }
 
   /** A restarted node can have a new address, and the JVM would keep the old one for 30 s. */
-  private static void limitAddressCache() {
+  static void limitAddressCache() {
     if (System.getProperty("sun.net.inetaddr.ttl") == null
         && Security.getProperty("networkaddress.cache.ttl") == null) {
       Security.setProperty("networkaddress.cache.ttl", "1");
