@@ -18,6 +18,8 @@ import java.util.Set;
  * @param skippedRanges by stream, a bulk-loaded history that is not read
  * @param streamPrefix the providers' log entries for streams without this prefix belong to other
  *     runs
+ * @param shortTtl if positive, a TTL that the workload gives to a random part of its obligations.
+ *     {@link ExpiryCheck} then needs no fixed share
  */
 public record CheckOptions(
     Duration settleTimeout,
@@ -25,7 +27,8 @@ public record CheckOptions(
     ExpiryScope expiryScope,
     Duration clockTolerance,
     Map<String, OffsetRange> skippedRanges,
-    String streamPrefix) {
+    String streamPrefix,
+    Duration shortTtl) {
 
   /** The offsets from {@code start} up to but excluding {@code end}. */
   public record OffsetRange(long start, long end) {}
@@ -38,28 +41,58 @@ public record CheckOptions(
   /** For a run on one machine with no provider outage. */
   public static final CheckOptions DEFAULT =
       new CheckOptions(
-          Duration.ofMinutes(2), Set.of(), (_, _, _) -> true, Duration.ofMillis(2), Map.of(), "");
+          Duration.ofMinutes(2),
+          Set.of(),
+          (_, _, _) -> true,
+          Duration.ofMillis(2),
+          Map.of(),
+          "",
+          Duration.ZERO);
 
   public CheckOptions withSettleTimeout(Duration timeout) {
     return new CheckOptions(
-        timeout, backlogProviders, expiryScope, clockTolerance, skippedRanges, streamPrefix);
+        timeout,
+        backlogProviders,
+        expiryScope,
+        clockTolerance,
+        skippedRanges,
+        streamPrefix,
+        shortTtl);
   }
 
   public CheckOptions withBacklogProviders(Set<String> providers) {
     return new CheckOptions(
-        settleTimeout, providers, expiryScope, clockTolerance, skippedRanges, streamPrefix);
+        settleTimeout,
+        providers,
+        expiryScope,
+        clockTolerance,
+        skippedRanges,
+        streamPrefix,
+        shortTtl);
   }
 
   public CheckOptions withExpiryScope(ExpiryScope scope) {
     return new CheckOptions(
-        settleTimeout, backlogProviders, scope, clockTolerance, skippedRanges, streamPrefix);
+        settleTimeout,
+        backlogProviders,
+        scope,
+        clockTolerance,
+        skippedRanges,
+        streamPrefix,
+        shortTtl);
   }
 
   /** Raises the clock tolerance to {@code minTolerance}. */
   public CheckOptions withClockTolerance(Duration minTolerance) {
     Duration tolerance = Collections.max(List.of(clockTolerance, minTolerance));
     return new CheckOptions(
-        settleTimeout, backlogProviders, expiryScope, tolerance, skippedRanges, streamPrefix);
+        settleTimeout,
+        backlogProviders,
+        expiryScope,
+        tolerance,
+        skippedRanges,
+        streamPrefix,
+        shortTtl);
   }
 
   /**
@@ -70,11 +103,34 @@ public record CheckOptions(
     Map<String, OffsetRange> ranges = new HashMap<>(skippedRanges);
     ranges.put(stream, new OffsetRange(start, end));
     return new CheckOptions(
-        settleTimeout, backlogProviders, expiryScope, clockTolerance, ranges, streamPrefix);
+        settleTimeout,
+        backlogProviders,
+        expiryScope,
+        clockTolerance,
+        ranges,
+        streamPrefix,
+        shortTtl);
   }
 
   public CheckOptions withStreamPrefix(String prefix) {
     return new CheckOptions(
-        settleTimeout, backlogProviders, expiryScope, clockTolerance, skippedRanges, prefix);
+        settleTimeout,
+        backlogProviders,
+        expiryScope,
+        clockTolerance,
+        skippedRanges,
+        prefix,
+        shortTtl);
+  }
+
+  public CheckOptions withShortTtl(Duration ttl) {
+    return new CheckOptions(
+        settleTimeout,
+        backlogProviders,
+        expiryScope,
+        clockTolerance,
+        skippedRanges,
+        streamPrefix,
+        ttl);
   }
 }

@@ -34,7 +34,6 @@ import java.util.stream.Stream;
  * files.
  */
 public final class Checker {
-  private static final double MAX_EXPIRED_SHARE = 0.05;
   private static final int MIN_READER_COUNT = 96;
   private static final int MAX_READER_COUNT = 384;
 
@@ -103,6 +102,7 @@ public final class Checker {
         sentEvents.reportLostEvents(readStreams);
         checkProviderLog(providers, context, unreadStreamCount > 0);
         checkTotals(findings);
+        ExpiryCheck.checkTotals(options, findings);
       }
     }
     return findings.toVerdict();
@@ -172,14 +172,6 @@ public final class Checker {
     Verdict verdict = findings.toVerdict();
     if (verdict.getCount("acknowledged_event_count") == 0) {
       findings.report(Kind.EMPTY_RUN, "no event was acknowledged");
-    }
-    long expiredCount = verdict.getCount("expiry_scope_expired_count");
-    long obligationCount = verdict.getCount("expiry_scope_obligation_count");
-    if (expiredCount > MAX_EXPIRED_SHARE * obligationCount) {
-      findings.report(
-          Kind.TOO_MANY_EXPIRED,
-          "%d of %d obligations expired outside an outage; the largest allowed share is %s"
-              .formatted(expiredCount, obligationCount, MAX_EXPIRED_SHARE));
     }
   }
 

@@ -51,10 +51,11 @@ final class OutcomeCheck {
       return;
     }
     obligation.outcome = parseOutcome(data);
+    obligation.settledAtMs = RecordedObligation.parseTimeMs(record.path("committed_at"));
     if (obligation.outcome == Outcome.UNKNOWN) {
       report(Kind.OUTCOME_UNKNOWN, offset, data.toString());
     } else if (obligation.outcome == Outcome.EXPIRED
-        && RecordedObligation.parseTimeMs(record.path("committed_at")) < obligation.expiresAtMs) {
+        && obligation.settledAtMs < obligation.expiresAtMs) {
       report(Kind.EARLY_EXPIRY, offset, "expired before its deadline: " + record);
     }
     Lane lane = getLane(obligation);
@@ -85,10 +86,6 @@ final class OutcomeCheck {
   private void removeHead(Lane lane) {
     RecordedObligation head = lane.obligations.remove();
     findings.addCount(head.outcome.countName, 1);
-    if (head.inExpiryScope) {
-      findings.addCount("expiry_scope_obligation_count", 1);
-      findings.addCount("expiry_scope_expired_count", head.outcome == Outcome.EXPIRED ? 1 : 0);
-    }
     sink.accept(head, lane.fulfilledKeyHash);
     if (head.outcome == Outcome.FULFILLED) {
       lane.fulfilledKeyHash = head.keyHash;

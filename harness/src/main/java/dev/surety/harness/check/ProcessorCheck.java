@@ -15,6 +15,7 @@ final class ProcessorCheck {
       String target,
       long payloadHash,
       long eventCount,
+      long eventTimeMs,
       long expiresAtMs) {}
 
   private final String stream;
@@ -45,9 +46,9 @@ final class ProcessorCheck {
     }
     rewriteCount += model.rewritesContent(data) ? 1 : 0;
     for (Expected expected : model.listObligations(event.path("id").asText(), eventCount, data)) {
+      long committedAtMs = RecordedObligation.parseTimeMs(record.path("committed_at"));
       long expiresAtMs = RecordedObligation.NEVER_MS;
       if (expected.ttlMs() != ProcessorModel.NO_TTL) {
-        long committedAtMs = RecordedObligation.parseTimeMs(record.path("committed_at"));
         if (committedAtMs < sentAtMicros / 1_000 - clockTolerance.toMillis()) {
           report(Kind.EARLY_EXPIRY, offset, "its TTL counts from before the event was sent");
         }
@@ -60,6 +61,7 @@ final class ProcessorCheck {
               expected.target(),
               hashFields(expected.payload()),
               eventCount,
+              committedAtMs,
               expiresAtMs));
     }
   }
@@ -76,6 +78,7 @@ final class ProcessorCheck {
       return;
     }
     Pending expected = pending.remove();
+    obligation.eventTimeMs = expected.eventTimeMs();
     if (!expected.provider().equals(obligation.provider)
         || !expected.target().equals(obligation.target)
         || expected.payloadHash() != hashFields(data.path("payload"))

@@ -16,6 +16,11 @@ final class RecordedObligation {
   final long contentHash;
   final long expiresAtMs;
   boolean inExpiryScope;
+
+  /** That of its source event, or without a model of the processor, its own. */
+  long eventTimeMs;
+
+  long settledAtMs;
   Outcome outcome = Outcome.OPEN;
 
   RecordedObligation(String stream, long offset, JsonNode data) {

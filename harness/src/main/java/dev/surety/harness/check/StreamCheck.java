@@ -52,6 +52,9 @@ final class StreamCheck {
             stream,
             context.findings(),
             (obligation, predecessor) -> {
+              if (obligation.inExpiryScope) {
+                ExpiryCheck.countObligation(obligation, context.options(), context.findings());
+              }
               // No mock sees an event between streams. PlatformCheck verifies their sum.
               if (!obligation.provider.equals(dev.surety.protocol.SentEvents.PROVIDER_NAME)) {
                 context.effects().addObligation(streamIndex, obligation, predecessor);
@@ -154,6 +157,7 @@ final class StreamCheck {
     JsonNode data = record.at("/event/data");
     RecordedObligation obligation = new RecordedObligation(stream, offset, data);
     long recordedAtMs = RecordedObligation.parseTimeMs(record.path("committed_at"));
+    obligation.eventTimeMs = recordedAtMs;
     obligation.inExpiryScope =
         context.options().expiryScope().contains(stream, obligation.provider, recordedAtMs);
     outcomes.addObligation(data.path("obligation_id").asText(), obligation);

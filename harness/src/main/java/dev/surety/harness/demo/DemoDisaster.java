@@ -14,6 +14,7 @@ import dev.surety.harness.load.AppendHistory;
 import dev.surety.harness.load.LoadGenerator;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 
 /**
  * The demo's last fault: every disk is lost with calls in flight. Follows docs/guides/archive.md.
@@ -28,7 +29,9 @@ record DemoDisaster(Testbed testbed, LoadGenerator generator, String archiveUrl)
     // No obligation can meet a TTL that is running when every node is lost.
     long outageStartMs = System.currentTimeMillis() - SHORTEST_TTL_MS;
     CheckOptions options =
-        CheckOptions.DEFAULT.withExpiryScope((_, _, recordedAtMs) -> recordedAtMs < outageStartMs);
+        CheckOptions.DEFAULT
+            .withShortTtl(Duration.ofMillis(SHORTEST_TTL_MS))
+            .withExpiryScope((_, _, recordedAtMs) -> recordedAtMs < outageStartMs);
     ManagedProcess.killAll(cluster.getNodes());
     generator.close();
     var findings = new Findings();
