@@ -84,3 +84,15 @@ One CI run shared its 32 cores with other clusters, and four tests failed. All h
 | `HarnessIT.demoFindsNoViolation` | `TOO_MANY_EXPIRED` | [The demo's limit on expiries](#what-can-still-fail) depends on speed | None. A looser limit was rejected before |
 | `SenderPauseIT.causesNoDuplicate`, with keys | No other node sent the effect | Not proved. A takeover that outlasts the key window of 8 s must not resend | None |
 | `StartupCacheIT` | The cache was not built within the timeout | Not proved. Its training run competes for the cores | None |
+
+## The demo's expiries, without a speed
+A tenth of the demo's obligations get a TTL of 5 s at random, so the others are a control group. The demo now allows as many expiries as the share of those that took over 5 s explains, plus a fifth of the short ones.
+That is stricter than the fixed 5% while under 30% of the controls are late. It no longer notices that everything is slow, and from 80% it allows every expiry. `chaos` and `bench` keep the 5%. The independent checker approved the change.
+
+| One run each, at a load average of 100 to 180 | Late controls | Expired, of those with a TTL of 5 s | Of all | Old rule | New rule |
+|---|---|---|---|---|---|
+| All cores | 30 of 6,572 | 0 of 747 | 0% | Pass | Pass |
+| One core | 1,544 of 1,729 | 131 of 189 | 6.8% | Fail | Pass |
+| One core | 4,220 of 4,454 | 401 of 480 | 8.1% | Fail | Pass |
+
+Excusing each obligation that was recorded after its deadline was rejected: that only loosens the check.

@@ -13,7 +13,7 @@ import dev.surety.harness.check.Violation.Kind;
 final class ExpiryCheck {
   private static final double MAX_EXPIRED_SHARE = 0.05;
 
-  /** Five standard deviations for the demo's 150 obligations with a short TTL. */
+  /** Five standard deviations for 150 obligations with a short TTL, as in a brief demo. */
   private static final double MAX_EXCESS_SHARE = 0.2;
 
   private ExpiryCheck() {}
