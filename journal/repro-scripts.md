@@ -27,3 +27,4 @@
 The scripts whose tests exist were not run again.
 
 Eight scripts joined CI: the trace state of an emitted event, an expired id, a drain of 12 s, a worker from the specification, faulty events among innocent ones, a pending reply to an abort, a late bulk cancel and readers of escaped pages.
+The 15 scripts and one more took 220 s with three jobs, at a load average of 115 to 180, and all passed.

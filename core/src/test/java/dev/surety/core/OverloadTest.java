@@ -348,7 +348,6 @@ class OverloadTest {
         .isBetween((long) minCount, (long) maxCount);
   }
 
-  /** Offers 4,000 appends a second for 30 s, and keeps the replies of the last 10 s. */
   /** Returns the growth of the open obligations from 40 to 70 s after a deploy during overload. */
   private long measureBacklogGrowth(Runnable after40Seconds) {
     runWithPermits(120);
@@ -366,6 +365,7 @@ class OverloadTest {
         .sum();
   }
 
+  /** Offers 4,000 appends a second for 30 s, and keeps the replies of the last 10 s. */
   private void runWithPermits(int permitsPerCommit) {
     offerAppends(200, 400, () -> grantPermits(permitsPerCommit));
     replies.clear();
