@@ -25,3 +25,10 @@ distribution. That was done once, and is not a part of `bin/test`, which only co
 The old link check read only `docs/*.md` and ignored anchors. `bin/check-links` found one dead anchor at its first run. Checking the pages against
 `--help` and `openapi.yaml` found that `surety processors rollout --help` failed, and that the waiting reason `archive` and the refusal `newer_timer`
 were not documented.
+
+The pages for operators and the internals went from 37,000 to 16,700 words, above the aim of 15,000: the worker protocol and its conformance page stay
+complete, at 3,400. Most tuning numbers were already documented constants. The rest went to `package-info.java` of `core.control`, `core.effect`,
+`core.schedule`, `raft.trust` and `harness.provider`, and to `Fault` and `Violation`. Lists of tests and past runs were deleted. Rewriting found that
+the disaster procedure told producers to repeat appends even after `--history-lost`, which can repeat effects.
+
+The first version of both halves lost several limits, and changed the meaning of one wait in the guarantees. A second reading by model testers restored them.
