@@ -2,7 +2,7 @@
 
 Each file records one decision: the problem, every option with its numbers, what failed, and the choice. An entry describes the code at the time that it was written. [The manual](../README.md) describes the product today.
 
-[bugs/](bugs) has one file for each bug that was found. Commit `a0b9edf3` has [the scripts](repro-scripts.md) that they name. [experiments/](experiments) has the prototypes, the patches of options that lost, and the measuring scripts that the entries link to.
+[bugs/](bugs) has one file for each bug that was found. [experiments/](experiments) has the prototypes, the patches of options that lost, and the measuring scripts that the entries link to.
 
 ## Start here
 
@@ -10,6 +10,9 @@ Each file records one decision: the problem, every option with its numbers, what
 - [Where the time goes in the main job](where-the-time-goes.md)
 - [The baseline](baseline.md)
 - [The withdrawn features](withdrawn-features.md)
+- [The independent check of 0.4.0](final-check.md)
+- [The figures of release 0.4.0](final-figures.md)
+- [Final trials of 0.4.0](final-trials.md)
 
 ## Effects and providers
 
@@ -148,12 +151,19 @@ Each file records one decision: the problem, every option with its numbers, what
 - [Trials of deploys and the JSON binding](deploy-trials.md)
 - [Evidence that the wrong answers of 0.3.0 are gone](evidence-for-wrong-answers.md)
 - [Checks that could not fail](fault-test-strength.md)
+- [A trial of the last changes, and of the shorter manual](last-changes-trial.md)
+- [What a process loads only once, and proxies](loaded-once.md)
 - [Reading the code as its next maintainer](maintainer-review.md)
+- [The manual](manual.md)
 - [Trials as a new user](new-user-trials.md)
+- [A start-up cache that a node builds by itself](node-startup.md)
 - [Leads and weak checks after the fixes of 0.3.0](open-leads.md)
+- [Package structure](package-structure.md)
+- [Which reproduction scripts stay](repro-scripts.md)
 - [The restore procedure, followed as written](restore-procedure-trial.md)
 - [A second reading of the checks that 0.4.0 changed](review-of-changed-checks.md)
 - [A review of the fixes for wrong answers](review-wrong-answers.md)
+- [The cost of the simulation, and the long runs of 0.4.0](simulation-cost.md)
 - [The simulation's violations under the new deploy and restore rules](simulation-violations.md)
 - [An independent trial of states, workers and admission](state-and-worker-trial.md)
 - [Test phases and seeds](test-phases.md)

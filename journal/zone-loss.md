@@ -91,3 +91,45 @@ One 32-core machine cannot answer it. It gives each node 4 cores instead of 8, i
 
 The smallest cluster that answers it has ten machines: six with 8 cores for the nodes and workers, two for the load generators, and one each for the mock providers and the store.
 A generator gets 8 cores for the memory that comes with them, because it checks 3M streams. Three runs are required.
+
+### The machines
+They were virtual, on AMD EPYC hosts with other tenants. Their traffic went through a tunnel in user space, which took about 0.9 cores on each node, and most of a core on the mocks' machine.
+The hosts withheld CPU time ("steal") that varied from run to run and machine to machine, between none and half of a machine for tens of seconds. The lost zone was stopped and also cut off from the network.
+**So these runs measure the hosts as much as the product,** and two runs of one build differ more than two variants.
+
+### Attempts
+Append times are those of the worst generator. Attempts 2 to 4 had phases of 30 s, and ended before the checker's verdict.
+
+| Attempt | Steady append p50, p99, ms | Append p99 in the zone phase and in the second deploy, s | What it showed |
+|---|---|---|---|
+| 1. Two generators | 62, 2,446 | 30, 40 | A generator's tunnel was at 80% of a core. 38 obligations were still open at the checker's timeout |
+| 2. Four generators. A call is overdue only after four times the node's own recent latency | 40, 306 | 17 or more, 37 or more (one generator had not finished) | One survivor lost half of its CPU time to its host, was found starved, and led nothing. Its machine was then replaced |
+| 3. The same on the new machine | 29, 601 | 31, 39 | A saturated node was twice accused of not reaching a provider, so the rule of attempt 2 did not help, and was removed |
+| 4. [Four times the admission window, and a call is overdue after 4 s](experiments/zone-loss/window-and-overdue.patch) | 59, 972 | 4.2, 18 | No accusation, and the slowest append of the zone phase took 7 s instead of 57. The survivors still carried only about 38,000 events/s during the repair |
+
+Attempt 4 changed two things at once, for lack of time. Neither was kept as it was:
+- The window admits 240 appends to a partition at a time. At 1,750 events/s a partition, it is the limit once an append takes 137 ms, which these machines often exceeded. A larger window was not measured under `overload`, whose floor has little margin. **It is the first thing to try next.**
+- With 4 s, or even 2 s, a node whose calls really hang is found later than its test allows. The limit went from 1 s to 1.75 s. Four accusations in attempts 1 and 3 had ended within half a second, which that would have avoided. But the final runs still had accusations, so its gain is unproven.
+
+**The 38 open obligations were no bug.** All that the report listed were at the provider whose calls need a lapse. The one that I traced settled 10.5 minutes after the zone's loss: a silent machine cannot prove that it has stopped, so its calls block their lanes for `max_sender_pause`.
+The checker waits five minutes. On one machine the stopped process exits visibly, which had hidden this. I first raised the timeout to 15 minutes, which a second reader rejected as looser. The scenario now declares a pause of 30 s, as `restore` does.
+
+### A node that kept one leader
+In the first final run, two of the four survivors led 22 of the 24 partitions, still six minutes after the load had ended. The other two had been accused of not reaching the provider of the probes.
+Such a node gets one leader until a call to that account succeeds, and no further call came. With many rarely used accounts, that could idle a node for 20 minutes at any time. The limit now ends 15 s after the fault has lapsed.
+If the fault is real, the next calls fail again, and the longer lapse applies.
+
+### The profile of a survivor
+One node for 20 s during the repair and the second deploy of attempt 2, at 4.6 cores:
+
+| Work | Share |
+|---|---|
+| Event loops | 65% |
+| Of that: applying entries as a follower, instead of installing the leader's changes | 13 points |
+| Of that: reads of RocksDB, mostly heads of streams, which overlap the row above | 13 points |
+| Compaction, flushes and memtables | 11% |
+| Collector | 7% |
+| Peer network and log | 7% |
+| Copying and verifying snapshots | 5% |
+
+No Java method has more than 2.4% by itself. A new replica has to apply the entries after its snapshot, and I did not separate that from followers whose changes came late.
