@@ -76,7 +76,7 @@ class EffectChecks(History):
             self.expect("duplicate_effect", len(times) <= 1 or report["provider"] == "repeatable", report)
             self.expect("missing_effect", times or report["provider"] != "journal", report)
             erasure_time = self.erasure_times.get(report["stream"], math.inf)
-            self.expect("effect_after_erasure", report["send_time"] < erasure_time, report)
+            self.expect("effect_after_erasure", all(time < erasure_time for time in times), report)
             if report["kind"] == "work":
                 work, step = self.steps[report["id"]]["work"], self.reports.get(("step", report["id"]), {})
                 is_of_step = all(report[name] == step.get(name) for name in ("count", "hash", "offset", "version"))

@@ -21,7 +21,7 @@ class Operator(Clients):
         """Repeats a change until it is answered, also while a restore awaits its confirmation."""
         deadline = time.monotonic() + 2 * PROGRESS_TIMEOUT_S
         while True:
-            entry, reply = await self.send_request(method, path, body, timeout_s=25)
+            entry, reply = await self.send_change_with_deadline(method, path, body)
             is_unconfirmed = "recovery confirm" in (entry.get("detail") or "")
             self.write_entry(kind, **entry, **fields, path=path, is_unconfirmed=is_unconfirmed)
             if entry["status"] not in RETRYABLE and not is_unconfirmed or time.monotonic() > deadline:

@@ -11,6 +11,7 @@ import urllib.parse
 PORT_COUNT = 50
 # Limits each wait for something that must happen. It is long, so that a busy machine does not fail a run.
 PROGRESS_TIMEOUT_S = 240
+CHANGE_DEADLINE_S = 5
 
 
 class Ports:
@@ -156,9 +157,18 @@ class Client:
                 break
         return {**entry, "t0": start}, items
 
+    async def send_change_with_deadline(self, method, path, body, headers=None):
+        """Without an answer, it returns after the request's deadline, so that the request overtakes no later one."""
+        deadline = time.time() + CHANGE_DEADLINE_S
+        headers = {**(headers or {}), "Surety-Deadline": int(deadline * 1000)}
+        entry, reply = await self.send_request(method, path, body, headers, timeout_s=25)
+        if entry["status"] in (0, 503) and entry["detail"] != "ConnectionRefusedError":
+            await asyncio.sleep(deadline + 0.1 - time.time())
+        return entry, reply
+
     async def send_setting(self, path, body=b"", method="POST", headers=None):
         while True:
-            entry, reply = await self.send_request(method, path, body, headers, timeout_s=25)
+            entry, reply = await self.send_change_with_deadline(method, path, body, headers)
             self.write_entry("setting", **entry, path=path, body=body or None)
             if entry["status"] not in (0, 429, 503):
                 return reply
