@@ -61,3 +61,27 @@ Another model, which wrote none of them, read these.
 | `LeadershipTest` | Stricter: exactly four leaders, where it allowed three to five |
 | The harness's checker takes a repeatable provider's `outcome_unknown` with a code for a decline | It still requires that the provider declined and never applied the key. It cannot tell whether an earlier request was unanswered, so only the simulation and `RepeatableTest` check that |
 | `OperatorApiTest.keepsStreamNamesOutOfMetrics` ignores `surety_top_stream_` | Justified: `docs/guides/monitoring.md` names these series as the only ones with streams. Every other line is still checked |
+
+## The changes since e2591484, and those left from before
+
+A third model read these. It had written none of them.
+
+| Change | Verdict |
+|---|---|
+| `StreamCheck`: sent events skip the check of effects | Too wide: any outcome passed, and only a sum of cents was compared. Each must now be fulfilled |
+| `StreamCheck`: the example's derived events are skipped | Too wide: a repeated one passed unless it changed that sum. Their ids must now be unique, and the source must start with `surety.` |
+| `StreamCheck`: obligations in the example's streams have no model | Too wide: that held for any processor. Now only for the example's own. `PlatformStreamCheckTest` has all three, and `chaos --providers platform --seed 4310` passes with 30,940 obligations |
+| `OperatorCommandsIT`: the retention's usage errors | Looser: it no longer required the hint about `--yes`, and no other test did. It does again. The other expectations follow the CLI, or are stricter |
+| `PromiseChecker`: a repeatable provider's `outcome_unknown` needs a second attempt | Still too wide, since a throttled first attempt leaves no doubt. An earlier attempt must now be open. 200 seeds from 22004300 pass |
+| `ArchiveChecker`: reads of a repeatable call's result | Stricter |
+| `SimulatedProvider`: a lookup that began under faults, or after a paused send began, counts as failed | Justified. In both cases the node may not have seen `pending` |
+| `ObligationChecker`: `outcome_unknown` for a copy with a declined send | Justified. It needs another open attempt and a contract that cannot prove absence |
+| `IndexChecker` and `ReplayChecker` without repeated work, and the split of `PromiseChecker` | Equivalent. The split lost no `require`, and compares `traceparent` more strictly |
+| `RebuildChecker`: the takeover of a rebuild from feature version 2 | It now requires the park that it refused |
+| The simulation's hour for settling, extended while keyless jobs begin | Nearly as strict. Stuck work still fails. Other work that settles between the hour and the last job's end now passes |
+| The zone-loss benchmark's 15 minutes for settling | Too wide, since it held for every provider. It kept 5 minutes, with a `max_sender_pause` of 30 s |
+| The demo's expiries, judged by a control group | Stricter about needless expiries. It no longer notices a general stall, and cannot fail once 80% of the controls are late. The fault runs keep the 5% |
+| The Slack thread's and GitHub comments' lookups skip to the send | The test is as strict. Without a timed send they now rest on `max_clock_skew`, as the other lookups of these vendors do |
+| The rewritten `docs/guarantees.md` | The five promises are unchanged. It had lost two limits, about `max_sender_pause` with keys and a container's first process, and has them again |
+
+[The independent check](final-check.md#where-the-checker-was-wrong) lists the changes to its own checker.
