@@ -109,10 +109,10 @@ Append times are those of the worst generator. Attempts 2 to 4 had phases of 30 
 
 Attempt 4 changed two things at once, for lack of time. Neither was kept as it was:
 - The window admits 240 appends to a partition at a time. At 1,750 events/s a partition, it is the limit once an append takes 137 ms, which these machines often exceeded. A larger window was not measured under `overload`, whose floor has little margin. **It is the first thing to try next.**
-- With 4 s, or even 2 s, a node whose calls really hang is found later than its test allows. The limit went from 1 s to 1.75 s. Four accusations in attempts 1 and 3 had ended within half a second, which that would have avoided. But the final runs still had accusations, so its gain is unproven.
+- With 4 s, or even 2 s, a node whose calls really fail is found later than its test allows. The limit went from 1 s to 1.75 s. Four accusations in attempts 1 and 3 had ended within half a second, which that would have avoided. But the final runs still had accusations, so its gain is unproven.
 
 **The 38 open obligations were no bug.** All that the report listed were at the provider whose calls need a lapse. The one that I traced settled 10.5 minutes after the zone's loss: a silent machine cannot prove that it has stopped, so its calls block their lanes for `max_sender_pause`.
-The checker waits five minutes. On one machine the stopped process exits visibly, which had hidden this. I first raised the timeout to 15 minutes, which a second reader rejected as looser. The scenario now declares a pause of 30 s, as `restore` does.
+The checker waits five minutes. On one machine, the exit of the stopped process is visible, which presumably hid this. I first raised the timeout to 15 minutes, which a second reader rejected as looser. The scenario now declares a pause of 30 s, as `restore` does.
 
 ### A node that kept one leader
 In the first final run, two of the four survivors led 22 of the 24 partitions, still six minutes after the load had ended. The other two had been accused of not reaching the provider of the probes.
@@ -133,3 +133,6 @@ One node for 20 s during the repair and the second deploy of attempt 2, at 4.6 c
 | Copying and verifying snapshots | 5% |
 
 No Java method has more than 2.4% by itself. A new replica has to apply the entries after its snapshot, and I did not separate that from followers whose changes came late.
+
+### Nine machines
+**A second question,** because six machines did not hold the rate with a zone down, and the sizing guide needs a size that does: do nine? Their six survivors are the cluster that carried the load before the fault. That takes three more machines for one run.
