@@ -9,8 +9,8 @@
 | Delete the details | Rejected: most are limits or reasons that still hold |
 | Keep what a user acts on, in full sentences, and move the rest to the code | Chosen |
 
-The pages for application developers went from 25,200 to 14,800 words, although concepts, recipes and a guide to connectors are new. The changelog went
-from 9,266 to 2,400 words with every upgrade step. Its lists of single fixes are only in the history of the repository.
+The pages for application developers went from 25,200 to 14,500 words, although concepts, recipes and a guide to connectors are new. The changelog went
+from 9,266 to 2,500 words with every upgrade step. Its lists of single fixes are only in the history of the repository.
 
 | Detail | Its new home |
 |---|---|
