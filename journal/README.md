@@ -142,7 +142,6 @@ Each file records one decision: the problem, every option with its numbers, what
 
 - [The archive under fault runs](archive-chaos.md)
 - [A model tester's trial of the archive](archive-trial.md)
-- [The independent check of 0.4.0](final-check.md)
 - [The audit](audit.md)
 - [Audit of the connectors, the gateway and the scheduler](audit-connectors.md)
 - [Audit of replication and storage](audit-replication.md)

@@ -114,6 +114,19 @@ Attempt 4 changed two things at once, for lack of time. Neither was kept as it w
 **The 38 open obligations were no bug.** All that the report listed were at the provider whose calls need a lapse. The one that I traced settled 10.5 minutes after the zone's loss: a silent machine cannot prove that it has stopped, so its calls block their lanes for `max_sender_pause`.
 The checker waits five minutes. On one machine, the exit of the stopped process is visible, which presumably hid this. I first raised the timeout to 15 minutes, which a second reader rejected as looser. The scenario now declares a pause of 30 s, as `restore` does.
 
+### The three final runs
+Default settings, phases of 60 s, four generators, and the checker on all 18,750,000 events and 6.4M obligations of each run. **None had a violation, and all missed the floors** but that of redundancy. Run 2 also met that of the first deploy.
+Run 1 preceded the fix of the next section. The builds were those of `e11fd18a` (run 1) and `7e0feb10`, before they were rebased onto later, unrelated changes.
+
+| Run | Steady append p99, ms | Resume p99: deploy, zone, second deploy, s | Backlog, s | Redundancy, s | Mean steal of the worst node and of the mocks, cores | Expired obligations |
+|---|---|---|---|---|---|---|
+| 1 | 8,195 | 19.6, 18.4, 88.6 | 52 | 83 | 1.7, 1.8 | 1.5% |
+| 2 | 238 | 4.98, 10.4, 59.3 | 19 | 63 | 1.0, 0.5 | 0.6% |
+| 3 | 17,848 | 21.5, 12.9, 96.2 | 53 | 66 | 1.3, 2.5 | 2.9% |
+
+In runs 1 and 3, the median append of the steady phase took under 50 ms while its p99 took seconds, so a part of the partitions was behind. I did not trace why the leader penalty did not relieve them.
+In run 2, the nodes and workers used 510 µs of CPU time for an event, as on one machine. At that cost four survivors need 5.4 of their 8 cores, before the tunnel, the steal and the repair.
+
 ### A node that kept one leader
 In the first final run, two of the four survivors led 22 of the 24 partitions, still six minutes after the load had ended. The other two had been accused of not reaching the provider of the probes.
 Such a node gets one leader until a call to that account succeeds, and no further call came. With many rarely used accounts, that could idle a node for 20 minutes at any time. The limit now ends 15 s after the fault has lapsed.
@@ -136,3 +149,11 @@ No Java method has more than 2.4% by itself. A new replica has to apply the entr
 
 ### Nine machines
 **A second question,** because six machines did not hold the rate with a zone down, and the sizing guide needs a size that does: do nine? Their six survivors are the cluster that carried the load before the fault. That takes three more machines for one run.
+
+They do. The unacknowledged appends at the end of the zone phase were under 800 for each generator, against 45,000 to 200,000 with six machines. No violation, and 40 refusals on the generator that I looked at.
+
+| Steady append p99, ms | Resume p99: deploy, zone, second deploy, s | Backlog, s | Redundancy, s |
+|---|---|---|---|
+| 169 | 3.7, 10.3, 5.5 | 2.2 | 53 |
+
+Four floors are still missed, three of them by a tenth or less. All runs together took 141 core-hours.
