@@ -19,7 +19,7 @@ import java.util.Set;
  * @param streamPrefix the providers' log entries for streams without this prefix belong to other
  *     runs
  * @param shortTtl if positive, a TTL that the workload gives to a random part of its obligations.
- *     {@link ExpiryCheck} then needs no fixed share
+ *     {@link ExpiryCheck} then also compares them with the others
  */
 public record CheckOptions(
     Duration settleTimeout,

@@ -5,10 +5,9 @@ import dev.surety.harness.check.Violation.Kind;
 /**
  * Finds a cluster that lets obligations expire instead of sending them.
  *
- * <p>A fixed share of expiries also asserts the machine's speed. With {@link
- * CheckOptions#shortTtl}, the run's other obligations are a control group instead: a slow machine
- * delays those as much, so the share of them that took longer than the TTL is the share of the
- * short ones that is expected to expire.
+ * <p>With {@link CheckOptions#shortTtl}, the run's other obligations are a control group: the share
+ * of them that took longer than the TTL is the share of the short ones that is expected to expire.
+ * That only lowers the limit, since a stalled cluster delays both groups as a slow machine does.
  */
 final class ExpiryCheck {
   private static final double MAX_EXPIRED_SHARE = 0.05;
@@ -46,7 +45,8 @@ final class ExpiryCheck {
       double lateShare =
           (double) verdict.getCount("late_control_count")
               / Math.max(1, verdict.getCount("control_count"));
-      allowedCount = (lateShare + MAX_EXCESS_SHARE) * verdict.getCount("short_ttl_count");
+      double explainedCount = (lateShare + MAX_EXCESS_SHARE) * verdict.getCount("short_ttl_count");
+      allowedCount = Math.min(allowedCount, explainedCount);
     }
     if (expiredCount > allowedCount) {
       findings.report(

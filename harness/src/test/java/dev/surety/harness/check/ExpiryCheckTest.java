@@ -26,10 +26,13 @@ class ExpiryCheckTest {
           # The fixed share allows 75.
           31,  0,    true
           150, 0,    true
-          # A slow machine delays both groups.
-          90,  810,  false
-          # It does not excuse more expiries than its delays explain.
-          125, 810,  true
+          # Delays of both groups explain more expiries, up to the fixed share.
+          59,  270,  false
+          61,  270,  true
+          75,  810,  false
+          76,  810,  true
+          # A general stall.
+          150, 1350, true
           """)
   void comparesExpiriesWithTheDelaysOfTheOtherObligations(
       int expiredCount, int lateCount, boolean isViolation) {
