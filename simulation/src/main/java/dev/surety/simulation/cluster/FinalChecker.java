@@ -13,6 +13,7 @@ import dev.surety.protocol.StreamHash;
 import dev.surety.protocol.StreamRecord;
 import dev.surety.sdk.StateKey;
 import dev.surety.simulation.cluster.SimulatedProcessors.Order;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
@@ -34,6 +35,10 @@ final class FinalChecker {
           Table.TIMERS,
           Table.DUE_TIMERS);
 
+  /** The other indexes of work derive from the open obligations. */
+  private static final List<Table> PROCESSOR_INDEXES =
+      List.of(Table.BEHIND_STREAMS, Table.FAILURES, Table.TIMERS, Table.DUE_TIMERS);
+
   private final SimulatedCluster cluster;
   private final PromiseChecker checker;
 
@@ -48,6 +53,29 @@ final class FinalChecker {
     return WORK_INDEXES.stream()
         .filter(table -> checker.stores.stream().anyMatch(store -> !isEmpty(store, table)))
         .toList();
+  }
+
+  /**
+   * Whether no processor or timer has work, and each open obligation is in one of {@code lanes}.
+   */
+  boolean hasWorkOnlyIn(Set<SettleChecker.Lane> lanes) {
+    Key prefix = Table.OPEN_OBLIGATIONS.createKey();
+    return Collections.disjoint(listNonEmptyIndexes(), PROCESSOR_INDEXES)
+        && checker.stores.stream()
+            .flatMap(
+                store ->
+                    store
+                        .scan(
+                            prefix.getBytes(), prefix.getPrefixEnd().getBytes(), Integer.MAX_VALUE)
+                        .stream())
+            .allMatch(entry -> lanes.contains(getLane(new Key(entry.key()))));
+  }
+
+  private SettleChecker.Lane getLane(Key obligationKey) {
+    String stream = StreamKeys.parseStream(obligationKey);
+    int offset = (int) StreamKeys.parseOffset(obligationKey);
+    var request = checker.getRecords(stream).get(offset).getObligationRecorded().getRequest();
+    return new SettleChecker.Lane(stream, request.getProvider(), request.getTarget());
   }
 
   void checkStream(String stream, boolean rebuilt) {

@@ -28,7 +28,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SimulatedCluster {
   private static final long EVIDENCE_TIMEOUT_MS = 120_000;
-  private static final long SETTLE_TIMEOUT_MS = 3_600_000;
   private static final int WORKER_COUNT = 2;
 
   /**
@@ -50,6 +49,7 @@ public final class SimulatedCluster {
   final List<SimulatedLog> logs = new ArrayList<>();
   final SimulatedRestore restore = new SimulatedRestore(this);
   final StateChecker stateChecker = new StateChecker();
+  final SettleChecker settleChecker = new SettleChecker();
   final SimulatedRollouts rollouts = new SimulatedRollouts(this);
   final SimulatedArchive archive;
   final SimulatedWorkerFaults workerFaults;
@@ -282,7 +282,10 @@ public final class SimulatedCluster {
     }
     var finalChecker = new FinalChecker(this);
     Map<ObligationId, Long> unrecordedSinceMs = new HashMap<>();
-    for (long waitedMs = 0; !hasSettled(clients, finalChecker); waitedMs += 2_000) {
+    long startMs = timeline.getNowNs() / Timeline.NS_PER_MS;
+    for (long waitedMs = 0;
+        !isIdle(clients) || !finalChecker.listNonEmptyIndexes().isEmpty();
+        waitedMs += 2_000) {
       clients.decideParkedStreams();
       List<Table> indexes = finalChecker.listNonEmptyIndexes();
       var unrecorded = checker.obligations.listUnrecordedEffects();
@@ -292,10 +295,11 @@ public final class SimulatedCluster {
         PromiseChecker.require(
             waitedMs - sinceMs < EVIDENCE_TIMEOUT_MS, "evidence was dropped", id);
       }
-      // Each keyless job blocks its lane for most of the retention, and a lane can have many.
-      boolean awaitsJob = timeline.getWallMs() < endpoints.getKeylessJobsEndMs();
-      PromiseChecker.require(
-          waitedMs < SETTLE_TIMEOUT_MS || awaitsJob, "work never settled in", indexes);
+      settleChecker.checkProgress(
+          startMs,
+          startMs + waitedMs,
+          lanes -> isIdle(clients) && finalChecker.hasWorkOnlyIn(lanes),
+          indexes);
       timeline.runFor(2_000);
     }
     SimulatedClients.STREAMS.forEach(
@@ -346,7 +350,8 @@ public final class SimulatedCluster {
     }
   }
 
-  private boolean hasSettled(SimulatedClients clients, FinalChecker finalChecker) {
+  /** Whether all has settled that the indexes of work do not list. */
+  private boolean isIdle(SimulatedClients clients) {
     if (deploys != null && !(deploys.hasFinished() && checker.deploys.isRunningEverywhere())) {
       return false;
     }
@@ -366,8 +371,7 @@ public final class SimulatedCluster {
     }
     return !clients.hasUnacknowledgedAppend()
         && restore.hasFinished()
-        && checker.obligations.listUnrecordedEffects().isEmpty()
-        && finalChecker.listNonEmptyIndexes().isEmpty();
+        && checker.obligations.listUnrecordedEffects().isEmpty();
   }
 
   private void injectFault() {

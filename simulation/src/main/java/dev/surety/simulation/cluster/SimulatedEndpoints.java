@@ -34,13 +34,6 @@ final class SimulatedEndpoints {
         getEndpointId(provider), id -> new SimulatedProvider(cluster, provider.getContract()));
   }
 
-  long getKeylessJobsEndMs() {
-    return endpoints.values().stream()
-        .mapToLong(SimulatedProvider::getKeylessJobsEndMs)
-        .max()
-        .orElse(0);
-  }
-
   void startOutage() {
     if (!endpoints.isEmpty()) {
       cluster.timeline.drawItem(List.copyOf(endpoints.values())).startOutage(drawDurationNs());

@@ -39,19 +39,12 @@ final class SimulatedProvider {
   private final Map<String, Long> failedLookupTimesNs = new HashMap<>();
 
   private final Map<String, Long> lastSendTimesNs = new HashMap<>();
-  private final Set<String> keylessJobKeys = new HashSet<>();
-  private long keylessJobsEndMs;
   private long outageEndNs;
 
   SimulatedProvider(SimulatedCluster cluster, Contract contract) {
     this.cluster = cluster;
     this.timeline = cluster.timeline;
     this.contract = contract;
-  }
-
-  /** Returns the time until which an acknowledged job can delay its abort, and so its lane. */
-  long getKeylessJobsEndMs() {
-    return keylessJobsEndMs;
   }
 
   void startOutage(long durationNs) {
@@ -233,8 +226,13 @@ final class SimulatedProvider {
     operation.errorCached = contract.getCachesErrors() && cluster.drawFault(0.1);
     if (contract.hasLookupLagMs() ? timeline.drawChance(0.2) : runsKeylessJob(call)) {
       operation.state = EvidenceKind.EVIDENCE_KIND_PENDING;
-      if (!contract.hasLookupLagMs() && keylessJobKeys.add(call.obligation().getIdempotencyKey())) {
-        keylessJobsEndMs = nowMs + getLookupRetentionMs(call);
+      if (!contract.hasLookupLagMs()) {
+        var request = call.obligation().getRequest();
+        cluster.settleChecker.recordKeylessJob(
+            call.obligation().getIdempotencyKey(),
+            new SettleChecker.Lane(call.id().stream(), request.getProvider(), request.getTarget()),
+            timeline.getNowNs() / Timeline.NS_PER_MS,
+            getLookupRetentionMs(call));
       }
       cluster.checker.restores.addRunningSends(1);
       timeline.schedule(
