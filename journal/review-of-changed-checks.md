@@ -78,10 +78,30 @@ A third model read these. It had written none of them.
 | `ObligationChecker`: `outcome_unknown` for a copy with a declined send | Justified. It needs another open attempt and a contract that cannot prove absence |
 | `IndexChecker` and `ReplayChecker` without repeated work, and the split of `PromiseChecker` | Equivalent. The split lost no `require`, and compares `traceparent` more strictly |
 | `RebuildChecker`: the takeover of a rebuild from feature version 2 | It now requires the park that it refused |
-| The simulation's hour for settling, extended while keyless jobs begin | Nearly as strict. Stuck work still fails. Other work that settles between the hour and the last job's end now passes |
+| The simulation's hour for settling, extended while keyless jobs begin | Nearly as strict. Stuck work still fails. Other work that settles between the hour and the last job's end passed, until [the next review](#two-looser-checks-and-the-audits-corrections) |
 | The zone-loss benchmark's 15 minutes for settling | Too wide, since it held for every provider. It kept 5 minutes, with a `max_sender_pause` of 30 s |
-| The demo's expiries, judged by a control group | Stricter about needless expiries. It no longer notices a general stall, and cannot fail once 80% of the controls are late. The fault runs keep the 5% |
+| The demo's expiries, judged by a control group | Stricter about needless expiries. It missed a general stall, and could not fail once 80% of the controls were late, until [the next review](#two-looser-checks-and-the-audits-corrections) |
 | The Slack thread's and GitHub comments' lookups skip to the send | The test is as strict. Without a timed send they now rest on `max_clock_skew`, as the other lookups of these vendors do |
 | The rewritten `docs/guarantees.md` | The five promises are unchanged. It had lost two limits, about `max_sender_pause` with keys and a container's first process, and has them again |
 
 [The independent check](final-check.md#where-the-checker-was-wrong) lists the changes to its own checker.
+
+## Two looser checks, and the audit's corrections
+
+A fourth model read these. It had written none of them. No other model has read its own changes, which only add requirements.
+
+| Change | Verdict |
+|---|---|
+| The demo's expiries (da4f4a7a) | Looser. Late controls cannot tell a slow machine from a stalled cluster, and the run records nothing else that could. The limit is now the lower of the fixed 5% and that of the control group. So a starved machine fails the demo again, as it does with 0.3.0 |
+| The simulation's hour (3f2e1fc0) | Looser: one keyless job in any lane excused all work. `SettleChecker` now exempts only a lane that has a current job, and whose jobs' retentions add up to the whole wait. All other work must settle within the hour, and what the lane's outcomes cause has a minute |
+| Audit: a park is judged by its own processor's decisions | As strict as the promise. Another processor's decision neither excuses a park nor ends its cause, and the self-test has both |
+| Audit: a resend after the mock's 207 | As strict as the promise. It needs `key_retention`, a real `pending` still forbids a resend, and `duplicate_effect` still applies |
+| Audit: `doubt_timeout` of 10 s for `keyed_wait` | The setting is justified, but every `outcome_unknown` of that provider was excused. One before both its TTL and that timeout is now `early_unknown` |
+| Audit: traces from before feature version 3 are skipped | Justified. Only an event that was created before the cluster reported that version is exempt |
+| Audit: traces that continue across a restore are skipped | Too wide, since an id is ambiguous only between two histories. The nodes' spans that arrive after the restore are now checked. Earlier spans and the workers' spans of such a trace are still skipped |
+| Audit: an erasure is compared with effects, not sends (d0bda6a5) | Too wide: any send without an effect passed. A first send after the erasure is now `send_after_erasure`, unless an abort had barred its key or its enforced deadline had passed |
+| Audit: 409 for a rerun (d0bda6a5) | Justified. The reply must now name `recovery confirm`, where any 409 within a minute of a restore passed |
+
+Seed 800002823 and 300 seeds from 800000000 pass. So do the audit's `ledger` with seed 4502, its `lifecycle` with 4501 and 4504, and both self-tests.
+`lifecycle` with seed 4503 failed the unchanged check `erased_bytes`: an erasure was `complete` while one node's active WAL file still had the stream's name and events.
+That node was paused during the erasure, and all nodes were killed 3 s later. This review did not find the cause.

@@ -42,7 +42,7 @@ With `-XX:-StackTraceInThrowable`, the hashes are equal too, in all 160 seeds of
 | 7307 | Effect after `declined` | **The product.** See below | A send's decline closes only its own attempt of a copy |
 | 800000162 | Unjustified abort | The checker took a lookup as answered, because its reply came after the faults. It had begun under faults and had timed out | Only a call that began after the faults counts as answered |
 | 19080 | Unjustified abort | The checker forgot a failed lookup when a paused node wrote a send that it had begun earlier | Only a send that began after the lookup replaces it |
-| 800002823 | Work never settled | The checker's hour was too short for one lane with eleven keyless jobs. Each waits 343 s before an abort may report its end | After the hour, a run goes on only while a new job has begun within the retention |
+| 800002823 | Work never settled | The checker's hour was too short for one lane with eleven keyless jobs. Each waits 343 s before an abort may report its end | After the hour, only a lane whose jobs need that long may have work |
 | 975200019 | Needless park | Feature version 2 requested a rerun, the upgrade and a rollback followed, and a retry reproduced the state. That request records no build, so the product drops the comparison on purpose, and asks the operator | The model has that rule, and requires the park |
 
 ### A replayed decline of a lost request

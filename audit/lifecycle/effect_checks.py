@@ -69,6 +69,12 @@ class EffectChecks(History):
         effect_count = min(effect_count, 1) if provider == "repeatable" else effect_count
         self.expect("false_outcome", effect_count in expected_counts, key, provider, outcome, *details)
 
+    def is_barred(self, key, time):
+        """Whether the provider would refuse the first send from this time on, so that a delayed one may arrive."""
+        send = next(call for call in self.calls[key] if call["type"] == "send")
+        has_lapsed = send["provider"] == "deadline" and int(send["not_after"]) / 1000 < time
+        return has_lapsed or any(entry["state"] == "aborted" and entry["time"] < time for entry in self.states[key])
+
     def check_effects(self):
         lanes = collections.defaultdict(list)
         for key, report in self.reports_by_key.items():
@@ -77,6 +83,9 @@ class EffectChecks(History):
             self.expect("missing_effect", times or report["provider"] != "journal", report)
             erasure_time = self.erasure_times.get(report["stream"], math.inf)
             self.expect("effect_after_erasure", all(time < erasure_time for time in times), report)
+            self.expect(
+                "send_after_erasure", report["send_time"] < erasure_time or self.is_barred(key, erasure_time), report
+            )
             if report["kind"] == "work":
                 work, step = self.steps[report["id"]]["work"], self.reports.get(("step", report["id"]), {})
                 is_of_step = all(report[name] == step.get(name) for name in ("count", "hash", "offset", "version"))
@@ -109,3 +118,7 @@ class EffectChecks(History):
             "unknown": provider in UNPROVABLE_PROVIDERS,
         }.get(outcome)
         self.expect("unjustified_outcome", is_justified, receipt, work)
+        if (outcome, provider) == ("unknown", "keyed_wait"):
+            # Until its TTL or the doubt_timeout has passed, a resend under the key resolves the doubt.
+            age_s = receipt["send_time"] - self.events[receipt["id"].split("/")[0]]["t0"]
+            self.expect("early_unknown", age_s >= min(work.get("ttl_ms", 8000) / 1000, 10) - 0.05, receipt, work)

@@ -64,6 +64,31 @@ def replace_span_parents(requests, calls, final):
             entry["parent"] = entry["id"]
 
 
+def delay_sends_of_erased_streams(requests, calls, final):
+    for entry in calls:
+        if entry.get("type") == "send" and json.loads(entry["body"])["stream"].startswith("erased"):
+            entry["arrival"] = final["t0"]
+
+
+def report_early_unknown(requests, calls, final):
+    for entry in requests:
+        if entry["kind"] == "event" and "work" in entry["data"]:
+            entry["t0"], entry["data"]["work"]["provider"] = final["t0"], "keyed_wait"
+    for entry in calls:
+        if entry.get("type") == "send" and (body := json.loads(entry["body"]))["payload"]["kind"] == "receipt":
+            entry["body"] = json.dumps({**body, "payload": {**body["payload"], "outcome": "unknown"}})
+
+
+def replace_span_parents_after_restore(requests, calls, final):
+    """Makes every trace continue across the first restore."""
+    replace_span_parents(requests, calls, final)
+    for entry in requests:
+        if entry["kind"] == "event":
+            entry["t0"] = find_entry(requests, kind="restore")["stop_time"] - 1
+    restore_time = find_entry(requests, kind="restore")["t1"]
+    requests[:] = [entry for entry in requests if entry["kind"] != "span" or entry["arrival"] > restore_time]
+
+
 def list_cases():
     """Returns (violation, description, is_violation, mutation)."""
 
@@ -94,10 +119,14 @@ def list_cases():
         "incomplete_feed": edit_entries("feed", lambda entry: entry.update(items=entry["items"][1:])),
         "read_after_erasure": edit_entries("erased_read", lambda entry: entry.update(status=200)),
         "effect_after_erasure": edit_entries("erasure", lambda entry: entry.update(t1=0), status=200),
+        "send_after_erasure": delay_sends_of_erased_streams,
+        "early_unknown": report_early_unknown,
         "erased_bytes": lambda requests, calls, final: find_erased_marker(final)["archive"].append("object"),
         "commit_after_abort": edit_entries("rollout", lambda entry: entry.update(action="abort", t1=0), status=200),
         "lost_rerun": edit_entries("rerun", lambda entry: entry["accepted_ids"].append("other")),
         "call_before_confirmation": edit_entries("restore", lambda entry: entry.update(stop_time=0)),
         "wrong_span_parent": replace_span_parents,
     }
-    return [(name, "corrupted", True, mutate) for name, mutate in mutations.items()]
+    return [(name, "corrupted", True, mutate) for name, mutate in mutations.items()] + [
+        ("wrong_span_parent", "after a restore", True, replace_span_parents_after_restore)
+    ]

@@ -1,4 +1,6 @@
 """Checks each span's parent. A fault can lose spans, so only a run without faults must have every parent."""
+import math
+
 from lifecycle.history import History
 
 STREAM, EVENT_ID, EVENT_TYPE = "surety.stream", "cloudevents.event_id", "cloudevents.event_type"
@@ -31,18 +33,31 @@ class SpanChecks(History):
         event = self.events.get(step_id.split("/")[0])
         return event and any(event["t0"] < entry["t0"] for entry in self.requests["upgraded"])
 
-    def list_unchecked_traces(self):
-        """A span's id depends on its record's offset, so a trace that continues after a restore can reuse one."""
-        traces = {span["trace"] for span in self.requests["span"] if self.precedes_upgrade(span.get(EVENT_ID, ""))}
+    def find_check_start_times(self):
+        """Returns, for each trace that is not checked as a whole, the time from which it is.
+
+        A span's id depends on its record's offset, so a trace that continues after a restore can reuse one.
+        """
+        spans = self.requests["span"]
+        times = {span["trace"]: math.inf for span in spans if self.precedes_upgrade(span.get(EVENT_ID, ""))}
         for report in self.reports.values():
-            start = self.events[report["id"].split("/")[0]]["t0"]
-            if self.precedes_upgrade(report["id"]) or not self.is_in_same_history(start, report):
-                traces.add(report["traceparent"][3:35])
-        return traces
+            start, trace = self.events[report["id"].split("/")[0]]["t0"], report["traceparent"][3:35]
+            if self.precedes_upgrade(report["id"]):
+                times[trace] = math.inf
+            for entry in self.requests["restore"]:
+                if start < entry["stop_time"] and entry["t1"] < report["send_time"]:
+                    times[trace] = max(times.get(trace, 0), entry["t1"])
+        return times
 
     def check_spans(self):
-        unchecked_traces = self.list_unchecked_traces()
-        checked_spans = [span for span in self.requests["span"] if span["trace"] not in unchecked_traces]
+        start_times = self.find_check_start_times()
+        # A worker outlives a restore, and can export a span of the lost history after it.
+        checked_spans = [
+            span
+            for span in self.requests["span"]
+            if span["trace"] not in start_times
+            or (span["arrival"] > start_times[span["trace"]] and get_operation(span) != "execute")
+        ]
         spans = {(span["trace"], span["id"]): span for span in checked_spans}
         contexts = {}
         for entry in self.requests["append"]:
@@ -68,7 +83,7 @@ class SpanChecks(History):
                         "lost_trace", parse_context(call["traceparent"])[0] == report["traceparent"][3:35], call
                     )
                 span = spans.get(parse_context(call["traceparent"]))
-                if span and "surety.obligation_id" in span:
+                if span and "surety.obligation_id" in span and call["arrival"] > start_times.get(span["trace"], 0):
                     self.expect("wrong_call_span", span["name"] == f"{call['type']} {call['provider']}", span, call)
                     if key in self.reports_by_key and (obligation := spans.get((span["trace"], span["parent"]))):
                         expected = get_span_id(self.reports_by_key[key]["traceparent"])

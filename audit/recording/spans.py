@@ -3,6 +3,7 @@ import asyncio
 import collections
 import json
 import re
+import time
 
 
 def decode_message(content):
@@ -40,7 +41,7 @@ def list_spans(request):
                 for attribute in map(decode_message, span[9]):
                     value = decode_message(attribute[2][0])
                     entry[attribute[1][0].decode()] = value[3][0] if value[3] else b"".join(value[1]).decode()
-                yield {"kind": "span", "name": span[5][0].decode(), **entry}
+                yield {"kind": "span", "name": span[5][0].decode(), "arrival": time.time(), **entry}
 
 
 async def run_collector(directory, port):

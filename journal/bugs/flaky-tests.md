@@ -96,3 +96,5 @@ That is stricter than the fixed 5% while under 30% of the controls are late. It 
 | One core | 4,220 of 4,454 | 401 of 480 | 8.1% | Fail | Pass |
 
 Excusing each obligation that was recorded after its deadline was rejected: that only loosens the check.
+
+A [later review](../review-of-changed-checks.md#two-looser-checks-and-the-audits-corrections) restored the 5% beside the control group, so the two runs on one core would fail again.
