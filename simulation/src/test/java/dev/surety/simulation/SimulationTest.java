@@ -122,6 +122,12 @@ class SimulationTest {
     assertThat(SimulatedCluster.runSeed(975200019).counts()).containsKey("deploy/state_rebuilt");
   }
 
+  /** A deploy only declares the rebuild, and the next one adds a type while that is parked. */
+  @Test
+  void givesNoPassedEventToCodeThatTakesOverARebuild() {
+    assertThat(SimulatedCluster.runSeed(800028930).counts()).containsKey("deploy/rebuild");
+  }
+
   @Test
   void repeatsASeedExactly() {
     for (long seed = 0; seed < 10; seed++) {

@@ -54,6 +54,12 @@ public final class DeploymentRules {
             oldProcessors.get(index),
             processor,
             hasDeclaredChanges);
+      } else if (hasDeclaredChanges
+          && Declarations.allowsRebuild(processor)
+          && !Declarations.allowsRebuild(oldProcessors.get(index))) {
+        // A rebuild becomes due. The cursor has to move past the records that the previous code has
+        // passed, or a deploy during that rebuild would take them for its backlog.
+        result.getProcessorsBuilder(index).setHandoverGeneration(generation);
       }
       if (tracksRolledBackVersions) {
         recordRolledBackVersions(
