@@ -57,6 +57,26 @@ class AbandonedRebuildTest extends BuildTestBase {
     assertStreamIsProcessed();
   }
 
+  @Test
+  void versionThatTakesOverARebuildGetsNoEventThatEarlierCodeHasPassed() {
+    deployWorker(createWorker(1, 1, "usage"));
+    fixture.append(STREAM, PartitionFixture.createEvent("usage1", "usage"));
+    fixture.append(STREAM, PartitionFixture.createEvent("usage2", "usage"));
+    runWorkers();
+    deployWorker(createWorker(2, 2, "usage").declareStateChange(STATE_CHANGE_UNDECLARED));
+    fixture.append(STREAM, PartitionFixture.createEvent("other1", "other"));
+    runWorkers();
+    Worker rebuilder = deployWorker(createWorker(3, 2, "usage"), /* runsWorker= */ false);
+    rebuilder.answerDelivery();
+    assertThat(rebuilder.replayedOffsets).containsExactly(0L);
+
+    Worker next = deployWorker(createWorker(4, 2, "usage", "other"));
+
+    assertStreamIsProcessed();
+    assertThat(next.answeredDeliveries).hasSize(3);
+    assertThat(next.replayedOffsets).containsExactly(0L, 1L, 2L);
+  }
+
   /** The registration could end the cause of the park. */
   @Test
   void versionThatConnectsBeforeItsRegistrationParksOnlyAfterIt() {
@@ -73,5 +93,11 @@ class AbandonedRebuildTest extends BuildTestBase {
     registerDefinition(next.definition);
     runWorkers();
     assertStreamIsParked(FAILURE_REASON_STATE_REBUILT);
+  }
+
+  private Worker createWorker(int version, int stateVersion, String... eventTypes) {
+    var worker = new Worker(version, stateVersion, version, createCounter(version));
+    worker.definition = worker.definition.toBuilder().addAllEventTypes(List.of(eventTypes)).build();
+    return worker;
   }
 }

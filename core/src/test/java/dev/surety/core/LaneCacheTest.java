@@ -447,6 +447,25 @@ class LaneCacheTest {
     assertThat(getCounts(small).getFailedCount()).isEqualTo(40);
   }
 
+  /**
+   * No term is long enough for a cached lane to expire, and a lookup after 105 s proves nothing.
+   */
+  @Test
+  void pollsUncachedAcceptedJobsBeforeTheProviderForgetsThem() {
+    PartitionFixture small = createSmallFixture(Contract.newBuilder().setLookupLagMs(0).build(), 8);
+    small.provider = call -> EvidenceKind.EVIDENCE_KIND_PENDING;
+    IntStream.range(0, 40).forEach(index -> recordLanes(small, "s" + index, "a", "t", 1));
+    assertThat(small.calls).filteredOn(call -> call.kind() == CallKind.CALL_KIND_SEND).hasSize(40);
+    small.calls.clear();
+
+    for (int second = 0; second < 104; second++) {
+      small.changeLeader();
+      small.advanceTime(Duration.ofSeconds(1));
+    }
+
+    assertThat(small.calls.stream().map(call -> call.id().stream()).distinct()).hasSize(40);
+  }
+
   private static PartitionFixture createSmallFixture() {
     return createSmallFixture(EffectTestBase.KEYS_AND_LOOKUP);
   }

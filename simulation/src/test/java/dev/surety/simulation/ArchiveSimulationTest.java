@@ -38,6 +38,13 @@ class ArchiveSimulationTest {
     assertThat(SimulatedCluster.runSeed(800_002_823).counts()).isNotEmpty();
   }
 
+  /** The lane cache is full, and a job's provider is about to forget its effect. */
+  @Test
+  void resolvesUncachedJobsWithinTheRetention() {
+    assertThat(SimulatedCluster.runSeed(800_026_513).counts()).isNotEmpty();
+    assertThat(SimulatedCluster.runSeed(800_027_097).counts()).isNotEmpty();
+  }
+
   /** Lookups multiply the states, so bin/simulate explores most contracts that have one. */
   @Test
   void explorationFindsNoViolationAcrossARestore() {

@@ -77,6 +77,9 @@ final class Lane {
 
   boolean awaitsArchive;
 
+  /** {@link RetentionScanner} has loaded it, so it is not evicted while it is marked. */
+  boolean isRetentionEnding;
+
   /** Grows with each cycle that a commit dominated. See {@link LaneCycles}. */
   int commitBoundScore;
 
@@ -142,6 +145,7 @@ final class Lane {
   /** Whether neither an operation nor an operator's resolution depends on the lane. */
   boolean isEvictable() {
     return pendingCount == 0
+        && !(isRetentionEnding && mark != null)
         && (progress == null
             || (!progress.awaitsDenial
                 && progress.resolutionCount == 0

@@ -22,8 +22,9 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Loads the uncached doubts whose provider is about to forget their effect. In a full {@link
- * LaneCache} they would otherwise wait for other lanes to expire, and end as outcome_unknown.
+ * Loads the uncached doubts and jobs whose provider is about to forget their effect. In a full
+ * {@link LaneCache} they would otherwise wait for other lanes to expire, and end as
+ * outcome_unknown.
  */
 final class RetentionScanner {
   private static final int PAGE_SIZE = 128;
@@ -58,13 +59,21 @@ final class RetentionScanner {
       if ((provider.getContract().getAbort() || provider.getContract().hasLookupLagMs())
           && nowNs >= nextPassTimesNs.getOrDefault(name, Long.MIN_VALUE)) {
         nextPassTimesNs.put(name, Long.MAX_VALUE);
-        Key key = new LaneHead(name, LaneHead.Phase.STARTED, "", 0, "", "").createKey();
-        Key prefix = LaneHead.getPrefix(key, Level.PHASE);
         long nextPassNs =
             nowNs + MILLISECONDS.toNanos(HeadProgress.getMaxAbortIntervalMs(provider));
-        readPage(prefix, prefix, () -> nextPassTimesNs.put(name, nextPassNs));
+        Runnable onPassEnd = () -> nextPassTimesNs.put(name, nextPassNs);
+        readPhase(
+            name,
+            LaneHead.Phase.STARTED,
+            () -> readPhase(name, LaneHead.Phase.ACCEPTED, onPassEnd));
       }
     }
+  }
+
+  private void readPhase(String provider, LaneHead.Phase phase, Runnable onEnd) {
+    Key key = new LaneHead(provider, phase, "", 0, "", "").createKey();
+    Key prefix = LaneHead.getPrefix(key, Level.PHASE);
+    readPage(prefix, prefix, onEnd);
   }
 
   private void readPage(Key prefix, Key startKey, Runnable onPassEnd) {
@@ -79,7 +88,9 @@ final class RetentionScanner {
         context.scheduleAfter(BLOCKED_INTERVAL_MS, () -> readPage(prefix, entry.key(), onPassEnd));
         return;
       }
-      lanes.markLane(lanes.addLane(head));
+      Lane lane = lanes.addLane(head);
+      lane.isRetentionEnding = true;
+      lanes.markLane(lane);
     }
     Key nextKey = page.nextKey();
     if (nextKey == null) {
@@ -95,7 +106,7 @@ final class RetentionScanner {
     LaneEnds ends = state.findLane(keys, head.provider(), head.target());
     OpenObligation obligation =
         ends == null ? null : state.getOpenObligation(keys, ends.getHeadOffset());
-    if (obligation == null || obligation.getWithheld() || !EffectRules.isInDoubt(obligation)) {
+    if (obligation == null || obligation.getWithheld() || !EffectRules.mayHaveEffect(obligation)) {
       return false;
     }
     ProviderDefinition provider = context.getCallProvider(obligation);

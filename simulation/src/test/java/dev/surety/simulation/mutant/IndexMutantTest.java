@@ -57,6 +57,13 @@ class IndexMutantTest extends MutantTest {
             "",
             Detector.runTest("core.LaneCacheTest#abortsUncachedJobsBeforeTheProviderForgetsThem")),
         new Mutant(
+            "EVICT_BEFORE_THE_LAST_CALL",
+            "core.reconcile.Lane",
+            "&& !(isRetentionEnding && mark != null)",
+            "",
+            Detector.runTest(
+                "simulation.ArchiveSimulationTest#resolvesUncachedJobsWithinTheRetention")),
+        new Mutant(
             "EVICT_DURING_RESOLUTION",
             "core.reconcile.Lane",
             "!progress.awaitsDenial &&",
