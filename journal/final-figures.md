@@ -52,3 +52,62 @@ None was kept. The larger heap gained 9% in one run, for more memory on every no
 | Restate | 18,528 | 819 | 4.39, 15.89 | 3,245 | 975 | 2.86 | 3,089 | 96 |
 
 Neither had a missing, repeated or reordered effect. The provider deduplicated 313 requests of Surety and 4 of Restate.
+
+There was no time for a second round, and DBOS was not run, so its figures left the manual.
+
+## Third series: `b7a0edaa`, AMD EPYC
+
+| Scenario | 0.4.0 | 0.3.0 | Steal |
+|---|---|---|---|
+| `noisy-neighbor`: worst p99, `retry_share` | 205, 0.075 | | 62 |
+| `overload`, of 30,687 events/s: single, batched, effect p99 | 0.908, 0.98, 2,245. No timeout or moved leader | | **633** |
+| `throughput --keys both --seconds 20`: uniform, for each CPU second, Zipf | 27,312, 2,683, 7,144 | 30,050, 2,705, 5,901 | **66**; 7 |
+| `node-kill`, side by side | 260 | 219 | 8 |
+| `deploy-quiet`, side by side: p99, and that before the kill | 363, 139 | 1,209, 949 | 34 |
+| `deploy-blocking`, side by side | 1,036 | 1,082 | 20 |
+
+The p99 of each noisy case: hanging targets 9, throttled target 7, slow calls 55, the same origin 47, fan-out 205, failing targets 158, large events 72, large replies 31, emit loop 11, stalled connections 63, hanging processor 8.
+The checker left 100,004 records of the emit loop, 1,088 large events and 16 records of the stalled case unchecked. In `deploy-quiet`, one event of each build had no request.
+The steal may have lowered the rate that `overload` searched, which is the denominator of its ratio.
+
+I had guessed 9 minutes for `noisy-neighbor`. It took 11, and five later jobs of this series did not start.
+
+## On a busy machine
+
+A 32-vCPU Intel machine with a load average of 60 to 180. The build was `fe72a352`, and `1cc553a0` from the tracing rows on.
+
+| Scenario | 0.4.0 | 0.3.0 |
+|---|---|---|
+| `soak`: node and worker memory, append p99, effect p99 | 1.02, 0.99, **1.72**, 1.08 | |
+| `gray-failure`: `effect_max_ms`, `unreachable_max_ms` | **12,523**, 3,331 | |
+| `long-history` | 1.19 | |
+| `node-rebuild`: time, append p99 | 79,014, 141 | |
+| `growth`: ratio, append p99 meanwhile | **0.64**, 17,400 | |
+| `throttle`: utilization, share, recovery | 0.926, 0.004, 2,000 | |
+| `large-backlog` | 788, with 2,438 MiB resident | |
+| `backlog`: utilization, first request, quiet p99, share of 429 | 0.973, 5,461, 228, 0 | 0.956, 7,930, 1,541, 0 |
+| `retention`: disk, append p99 | 1.00, **469** | |
+| `footprint`: `node_rss_mib` | 1,054, 1,000 | 968, 959 |
+| `footprint`: `host_bytes` | 505, 587 | 439, 490 |
+| Events for each CPU second at 3,000 events/s, tracing off | 712, 692, 724 | |
+| Alternately, every event traced by the nodes | 682, 624, 695 | |
+| `restore --history-events 300000` (2.4 GB): recovery, lost window, manual | 45,212, 92, 0 | |
+| `gray-failure --faults cpu_starvation` | **10,245** | |
+| `rolling-deploy` | 87 | 50 |
+| `growth`, again: ratio, append p99 meanwhile | 1.16, 2,423 | |
+
+- In `soak`, the append p99 of a minute jumped between 7 and 590 ms, and was under 10 ms in six of the last eight minutes. That looks like the other load and not like drift, but the ratio misses its floor.
+- In `gray-failure`, only the starved metadata leader missed. Its one core also ran other programs, so the fault was harsher than defined. The next worst case took 4,778 ms. It was not run on an idle machine.
+- The two `growth` ratios show only that the machine's load changed between their halves. Before the first one grew, its cluster was already saturated.
+- A node's resident memory is 4 to 9% above 0.3.0 in these two pairs and in two earlier ones, and `host_bytes` is higher in all four. That is no noise, and its cause was not found.
+- The full `restore` needs more disk than that machine had free.
+
+### Bytes and requests
+
+| Load, on three nodes | Disk on one replica | Written to the archive, with snapshots | PUTs and reads a second |
+|---|---|---|---|
+| Balsa for an hour | 2,355 MiB for a million events | | |
+| Balsa for 10 minutes, with the archive | | 1,593 MB for 310,200 events | 28.5, 3.3 |
+| 256-byte events with an effect, 4,170 a second for 5 minutes | 533 to 570 MiB for 1,431,000 events, and 1,010 MiB of log | 1,456 MB | 29.2, 7.5 |
+
+The restore of 2.4 GB read 20.8 GB in 13,022 requests.
