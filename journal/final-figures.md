@@ -111,3 +111,36 @@ A 32-vCPU Intel machine with a load average of 60 to 180. The build was `fe72a35
 | 256-byte events with an effect, 4,170 a second for 5 minutes | 533 to 570 MiB for 1,431,000 events, and 1,010 MiB of log | 1,456 MB | 29.2, 7.5 |
 
 The restore of 2.4 GB read 20.8 GB in 13,022 requests.
+
+## Last series: `1cc553a0`, AMD EPYC
+
+Each row's runs are in order, and 0.3.0 ran first in each pair.
+
+| Scenario | 0.4.0 | Its steal | 0.3.0 | Its steal |
+|---|---|---|---|---|
+| `deploy-production` | 4,082, 2,809, 2,610 | 22, 0, 0 | 5,666, 4,977, 4,906 | 30, 0, 0 |
+| Its slowest stream | 4,147, 2,948, 2,638 | | 5,791, 5,025, 4,940 | |
+| Its nodes' CPU s | 32.4, 22.3, 19.9 | | 42.8, 40.5, 38.8 | |
+| With `--archive`, after each pair | 4,025, 2,607, 2,680 | 28, 0, 0 | | |
+| With `--state-change whole` | 4,955, 3,893, 3,493 | 47, 2, 0 | 5,028, 4,859, 4,978 | 54, 0, 0 |
+| `full-restart` | 9,553, 9,286 | 0, 0 | 15,197, 9,687 | 40, 0 |
+| `resident-deploy` | 15,395 | 0 | 18,944 | 0 |
+| `throughput --keys uniform --seconds 20`, and for each CPU second | 41,940, 3,753 | 0 | 38,274, 3,333 | 0 |
+| `deploy-storm` | 2,453 | 0 | | |
+| `latency`, side by side: p50, p99, cores | 2.59, 5.99, 1.386 | 1 | 2.82, 5.47, 1.783 | 1 |
+| The same again | Stopped during its check, at the series' time limit | 22 | 2.84, 5.48, 1.793 | 22 |
+| `latency --archive`: p50, p99, cores | 127, 190, 1.533 | 0 | | |
+| `rolling-deploy`, beside it | 54 | 0 | | |
+
+The baseline `1443928` took 4,043 in `deploy-storm`, so this release takes 0.61 of its time. That run has no valid result: today's checker found four `RATE_LIMIT` violations in the baseline. They were not examined.
+
+The defaults took 15,395 in `resident-deploy` here and 17,902 in the second series, both without steal. So the 9% of the larger heap is within the noise.
+
+## What the manual takes
+
+- The three `deploy-production` rows are of the last series. With the first series' pair too, the plain ratio would be 0.65 instead of 0.56. Both miss 0.55.
+- `full-restart` has the first series' pair and the last two. Its 0.87 flatters the release, because the pair without steal gives 0.96.
+- `resident-deploy` has the only pair without steal. Three pairs were planned.
+- `hot-stream` was slower in both pairs (47 against 35 at an earlier commit, and 50 against 42), while its catch-up was 13 to 17% faster. Two pairs do not exclude noise, but a faster catch-up on the same thread would explain it.
+- The TypeScript (`a34665f4`) and Python (`ad26092e`) storms, `throughput --archive` (`a34665f4`) and the full `restore` (`794cd8a7`) were not run again.
+- `throughput` was held for 20 s and not for its 3 minutes. `load-curve`, `scale` and the large inputs were not run, so their old figures and the plot left the manual.
