@@ -208,7 +208,9 @@ public final class FilePurger implements AutoCloseable {
           new Rewrite(
               store.rewriter(),
               store.generation(),
-              awaitResult(log.readDeliveredIndex(Groups.getName(partition))),
+              Math.max(
+                  store.appliedIndex(),
+                  awaitResult(log.readDeliveredIndex(Groups.getName(partition)))),
               System.nanoTime(),
               DurableFiles.listDirectory(node.directory().getTransferDirectory()),
               node.listSavedEvidence().get().stream()

@@ -137,7 +137,9 @@ final class PartitionReplica implements ScrubbedReplica, PurgedReplica {
           StoreRewriter rewriter = getAttachedStore().getRewriter();
           partition.flushChanges();
           return new FlushedStore(
-              rewriter, partition.getState().getErasures().getProgress().getGeneration());
+              rewriter,
+              partition.getState().getErasures().getProgress().getGeneration(),
+              partition.getAppliedIndex());
         });
   }
 

@@ -8,8 +8,12 @@ import org.jspecify.annotations.Nullable;
 
 /** A partition's replica, as the purge of its files and the archive use it. Thread-safe. */
 public interface PurgedReplica {
-  /** A database that has been handed every deletion up to {@code generation}. */
-  record FlushedStore(StoreRewriter rewriter, long generation) {}
+  /**
+   * A database that has been handed every deletion up to {@code generation}.
+   *
+   * @param appliedIndex after a restart, this can exceed the index that the log has delivered
+   */
+  record FlushedStore(StoreRewriter rewriter, long generation, long appliedIndex) {}
 
   /**
    * @param minRetentionMs the shortest retention, or the maximum without one

@@ -174,7 +174,9 @@ public final class GroupLog {
               long position = wal.get().appendRecords(records);
               synchronized (this) {
                 long oldAppendedBytes = appendedBytes;
+                long keptIndex = getFirstIndex(); // Includes a release during the copy.
                 indexRecords(records, position);
+                firstIndexKept = keptIndex;
                 appendedBytes = oldAppendedBytes;
               }
             });

@@ -73,6 +73,29 @@ class LogStoreTest {
   }
 
   @Test
+  void relocationUndoesNoConcurrentRelease() throws Exception {
+    try (var store = new LogStore(directory, 1 << 20);
+        var executor = Executors.newSingleThreadExecutor()) {
+      GroupLog log = store.getGroup("g");
+      log.appendRecords(
+          IntStream.rangeClosed(1, 300).mapToObj(index -> createEntry("g", index, 1)).toList());
+      for (int index = 1; index <= 200; index++) {
+        Future<?> relocation =
+            executor.submit(
+                () -> {
+                  log.relocateEntries();
+                  return null;
+                });
+        Thread.sleep(0, 5000 * (index % 100));
+        log.releaseEntries(index);
+        relocation.get();
+
+        assertThat(log.getFirstIndex()).isEqualTo(index + 1);
+      }
+    }
+  }
+
+  @Test
   void flippedBitIsNeverServedAndIsDamageUnlessInTheLastBatch() throws IOException {
     Map<Path, byte[]> files = writeLog(12);
     int damageCount = 0;
