@@ -128,6 +128,12 @@ class SimulationTest {
     assertThat(SimulatedCluster.runSeed(800028930).counts()).containsKey("deploy/rebuild");
   }
 
+  /** One configuration declares the rebuild, and reports a version that the partition missed. */
+  @Test
+  void losesNoEventOfAMissedTypeWhenARebuildIsDeclared() {
+    assertThat(SimulatedCluster.runSeed(76317).counts()).containsKey("deploy/inherited_event");
+  }
+
   @Test
   void repeatsASeedExactly() {
     for (long seed = 0; seed < 10; seed++) {

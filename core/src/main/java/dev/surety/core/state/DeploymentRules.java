@@ -54,12 +54,6 @@ public final class DeploymentRules {
             oldProcessors.get(index),
             processor,
             hasDeclaredChanges);
-      } else if (hasDeclaredChanges
-          && Declarations.allowsRebuild(processor)
-          && !Declarations.allowsRebuild(oldProcessors.get(index))) {
-        // A rebuild becomes due. The cursor has to move past the records that the previous code has
-        // passed, or a deploy during that rebuild would take them for its backlog.
-        result.getProcessorsBuilder(index).setHandoverGeneration(generation);
       }
       if (tracksRolledBackVersions) {
         recordRolledBackVersions(
@@ -75,6 +69,13 @@ public final class DeploymentRules {
           && hasMissedTypes(
               old.getProcessors(index), result.getProcessors(index), processor, generation)) {
         recordHandover(result.getProcessorsBuilder(index), processor, processor, generation);
+      } else if (hasDeclaredChanges
+          && index < oldProcessors.size()
+          && Declarations.allowsRebuild(processor)
+          && !Declarations.allowsRebuild(oldProcessors.get(index))) {
+        // A rebuild becomes due. The cursor has to move past the records that the previous code has
+        // passed, or a deploy during that rebuild would take them for its backlog.
+        result.getProcessorsBuilder(index).setHandoverGeneration(generation);
       }
     }
     return finishChange(old, result);
