@@ -27,7 +27,7 @@ I had expected a few hot spots in the checkers. JFR, after a minute of warm-up, 
 | Reuse the replay's state machine or its parsed header | Rejected: starting cold is the check |
 
 The three changes of code together took the same seeds from 166 to 136 ms (seeds 3,416 to 6,831) and from 1,106 to 689 and 722 ms (two runs of seeds 800,000,500 to 800,001,000), in the time of the seeds' own threads.
-They were not measured one by one; the profile's shares are the best guide. The collector and the compiler added about 30% to that with a young generation of 1.3 GB, and about 7% with 15 GB. `bin/simulate` already allows 60% of the memory.
+They were not measured one by one; the profile's shares are the best guide. The collector and the compiler added about 30% to that with a young generation of 1.3 GB, and about 5% with 15 GB. `bin/simulate` already allows 60% of the memory.
 
 ## Showing that no seed changed
 
@@ -44,6 +44,10 @@ With `-XX:-StackTraceInThrowable`, the hashes are equal too, in all 160 seeds of
 | 19080 | Unjustified abort | The checker forgot a failed lookup when a paused node wrote a send that it had begun earlier | Only a send that began after the lookup replaces it |
 | 800002823 | Work never settled | The checker's hour was too short for one lane with eleven keyless jobs. Each waits 343 s before an abort may report its end | After the hour, only a lane whose jobs need that long may have work |
 | 975200019 | Needless park | Feature version 2 requested a rerun, the upgrade and a rollback followed, and a retry reproduced the state. That request records no build, so the product drops the comparison on purpose, and asks the operator | The model has that rule, and requires the park |
+| 800028930 | Output for a past event | **The product.** A deploy that only declared `REBUILD` was no handover, so the rebuild ended before events that the running code had passed. A version that took the rebuild over and added their type processed them | Such a deploy moves the cursor, as any handover does |
+| 76317 | Event is lost | **My first version of that fix.** Its handover hid the one for a version that the partition had missed. 4,207 seeds with deploys had passed; the 76,318th of the first range did not | The missed version is checked first |
+| 800026513 | Needless `outcome_unknown` | **The product.** With a full lane cache, the retention scanner skipped accepted jobs, so the provider forgot one before its next poll | It scans them too |
+| 800027097 | Needless `outcome_unknown` | **The product.** A lane that the scanner had loaded could be evicted before its call | It stays until it has been reconciled. A unit test that I wrote for this passed without the fix, so the seed and a mutant cover it |
 
 ### A replayed decline of a lost request
 
@@ -57,6 +61,27 @@ Then the key expired, the second attempt arrived, and the work took effect. For 
 | **The decline closes only its own attempt** | Chosen. The rule exists for repeatable providers. A copy with one attempt is still `declined` at once. With another open attempt it needs an abort or a proof of absence, and is otherwise `outcome_unknown` |
 
 The exploration had missed it, because its provider knew of no lost request. It now replays such a decline, and explores copies under every contract with keys. Without the fix, it finds the bug.
+
+## The runs
+
+The seeds ran through `SimulatedCluster.runSeed` from a small driver that logs each seed and resumes, on frozen classes. Each violation is in the table above.
+
+| Run | Commit | Size | Violations |
+|---|---|---|---|
+| `consensus 0 100000` | `fe72a352`, and again `da493a44` | 100,000 seeds each | 0 |
+| `explore 2 2` | `fe72a352` | 53 explorations, 201.6M states | 0 |
+| `explore 2 2`, with a lost decline | `da493a44` | 61 explorations, 207.2M states | 0 |
+| First range | Before `df0626f2` | About 30,000 seeds from 0 | 7307, 19080 |
+| First range | `e1843123` (30,000 to 83,606) and `da493a44` (the rest) | All 100,000 seeds | 0 |
+| First range | The product of `6cb53538` | 80,553 seeds | 76317 |
+| First range, the seeds with deploys | `6fa6b950`, which has every fix | 24,261 of 33,334 seeds | 0 |
+| Archive range | `e1843123` (11,949), `da493a44` (15,626) and the product of `6cb53538` (3,746) | **31,183 different seeds of the 100,000** | 800002823, 800026513, 800027097, 800028930. Before these, 800000162 |
+| 60 combinations of a range and an offset | `e1843123` | 2,536 seeds | 975200019 |
+| Seeds with deploys in six ranges | The product of `e455b250` | 4,207 seeds | 0 |
+| The module's tests | `e1843123` | 423 tests, of which 278 are mutants | All pass, in 2.6 CPU hours |
+| `bin/test-upgrades` | `fe72a352` at a load average near 100, and the product of `6cb53538` at about 45 | 4 cases each | 0. The missed deadline of an earlier run did not recur, and its cause is unknown |
+
+**The archive range is not finished.** It needs about 20 core-hours, and the simulation had 8 to 10 cores for most of the time. Five of its first 31,000 seeds failed, three of them for bugs of the product, so the other 69,000 probably hold more.
 
 ## Two loose spots
 
