@@ -74,7 +74,8 @@ The seeds ran through `SimulatedCluster.runSeed` from a small driver that logs e
 | First range | Before `df0626f2` | About 30,000 seeds from 0 | 7307, 19080 |
 | First range | `e1843123` (30,000 to 83,606) and `da493a44` (the rest) | All 100,000 seeds | 0 |
 | First range | The product of `6cb53538` | 80,553 seeds | 76317 |
-| First range, the seeds with deploys | `6fa6b950`, which has every fix | 24,261 of 33,334 seeds | 0 |
+| First range | `6fa6b950`, which has every fix | All 100,000 seeds | 0 |
+| Archive range, continued | `6fa6b950` | About 3,300 further seeds | **800033027, which is open** |
 | Archive range | `e1843123` (11,949), `da493a44` (15,626) and the product of `6cb53538` (3,746) | **31,183 different seeds of the 100,000** | 800002823, 800026513, 800027097, 800028930. Before these, 800000162 |
 | 60 combinations of a range and an offset | `e1843123` | 2,536 seeds | 975200019 |
 | Seeds with deploys in six ranges | The product of `e455b250` | 4,207 seeds | 0 |
@@ -88,3 +89,6 @@ The seeds ran through `SimulatedCluster.runSeed` from a small driver that logs e
 - An acknowledged event may now differ by a `traceparent` only in the seeds whose nodes trace.
 - The seeds from offset 71,000,000 deny in bulk beside sent events, with `listed_at`, which no seed had used. In 40 seeds, 4,494 denials were accepted, and 41,203 items were refused as `not_listed`.
   Writing that operator showed that the manual took `--listed-at` from the operator's own clock. If that is ahead, the denial covers work that nobody has compared. The manual now takes it from the cluster.
+
+Seed 800033027 has the symptom of 800027097, so that fix is incomplete: with a cache of 8 lanes, a keyless job was aborted 489 s after its send, past a retention of 400 s. The cause is not traced.
+The seed passes on `da493a44`, where its schedule may differ, so the last changes to the lane cache may contribute.
