@@ -106,3 +106,16 @@ The others are in [`experiments/recorders`](experiments/recorders/README.md), wi
 - Which streams a canary's share selects, and a rollback in TypeScript or Python.
 - The SDKs' test kits, and their rules for unknown state fields.
 - Whether SeaweedFS frees the bytes of a deleted object. The search reads the bucket's objects, and would miss a name that compression has changed.
+
+## The last two passes
+
+Both repeated the six runs above with new seeds, on the same product code.
+
+| Commit | Seeds | Result |
+|---|---|---|
+| fdf742e1 | 7201 to 7206 | No violation |
+| fba69fbd | 7301 to 7306 | **One `lost_rerun`, in seed 7303** (six nodes, five replicas, TLS, S3). No violation in the other five |
+
+**It is not traced.** The rerun accepted offset 327 of a kept stream, whose first run had correctly recorded nothing. No request for that event ever reached the provider. At the end the stream had no open obligation and no failure, and its cursor was at its end.
+The six other deferred events of the same page had their effects within 1.3 s. The request came 9 s after a restore had ended, 2 s after a canary at 70% was aborted, and 3 s into the loss of two disks. A later page got no connection, and a worker was killed 2 s after it began.
+A rerun ends if another version takes over, so a late handover from the aborted canary may explain it, and the checker would then be too strict. A lost request would look the same. A seed does not repeat the timing of real processes.
