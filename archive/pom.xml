@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.surety</groupId>
     <artifactId>surety-parent</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>surety-archive</artifactId>
   <description>The archive of replicated logs and their snapshots, in a directory or an S3 bucket.</description>

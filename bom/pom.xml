@@ -4,7 +4,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>dev.surety</groupId>
   <artifactId>surety-bom</artifactId>
-  <version>0.4.0</version>
+  <version>0.5.0</version>
   <packaging>pom</packaging>
   <description>The versions of the SDK, the client, the test kit and the modules that they need.</description>
 

@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.surety</groupId>
     <artifactId>surety-parent</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>surety-node</artifactId>
   <description>The server: storage, partitions, routing and the HTTP API.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.surety</groupId>
     <artifactId>surety-parent</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>surety-protocol</artifactId>
   <description>Protobuf contracts: stored records, log commands, node requests and the worker protocol.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.surety</groupId>
     <artifactId>surety-parent</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>surety-test-support</artifactId>
   <description>jqwik with a fixed seed. A module with property tests depends on this, not on jqwik.</description>

@@ -77,7 +77,7 @@ class Workload(Operator):
             self.restart_nodes([index])
             await self.require_ready()
             self.write_entry("fault", t0=start, t1=time.time(), fault="upgrade", target=index)
-        await self.require_status("/v1/cluster", "feature_version 3", lambda cluster: cluster["feature_version"] == 3)
+        await self.require_status("/v1/cluster", "feature_version 4", lambda cluster: cluster["feature_version"] == 4)
         self.write_entry("upgraded", t0=time.time())
         headers = {"Content-Type": "application/yaml"}
         await self.send_setting("/v1/providers", {"providers": self.configuration}, "PUT", headers)

@@ -1,5 +1,5 @@
 apiVersion: v2
 name: surety
 description: Surety's nodes and workers. docs/guides/deployment.md has the steps.
-version: 0.4.0
-appVersion: 0.4.0
+version: 0.5.0
+appVersion: 0.5.0

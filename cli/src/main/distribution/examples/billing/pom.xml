@@ -22,7 +22,7 @@
       <dependency>
         <groupId>dev.surety</groupId>
         <artifactId>surety-bom</artifactId>
-        <version>0.4.0</version>
+        <version>0.5.0</version>
         <type>pom</type>
         <scope>import</scope>
       </dependency>

@@ -17,6 +17,9 @@ public final class FeatureVersions {
   /** The rules and commands that release 0.4.0 added. */
   public static final int THIRD = 3;
 
+  /** The rules and commands that release 0.5.0 added. */
+  public static final int FOURTH = 4;
+
   /** No partition leader serves below this version. Its older entries are still applied. */
   public static final int OLDEST_SERVED = SECOND;
 

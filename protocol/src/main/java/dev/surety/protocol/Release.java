@@ -8,6 +8,6 @@ final class Release {
   private Release() {}
 
   static int getFeatureVersion() {
-    return FeatureVersions.THIRD;
+    return FeatureVersions.FOURTH;
   }
 }
