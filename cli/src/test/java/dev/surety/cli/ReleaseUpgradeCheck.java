@@ -21,10 +21,10 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -50,12 +50,13 @@ class ReleaseUpgradeCheck {
     cluster.close();
   }
 
-  @Test
-  void upgradesNodeByNodeUnderLoad() throws IOException {
-    startRelease("a5a306fe", Duration.ofSeconds(150));
+  @ParameterizedTest
+  @CsvSource({"a5a306fe, 2", "2db8089e, 3"})
+  void upgradesNodeByNodeUnderLoad(String release, int featureVersion) throws IOException {
+    startRelease(release, Duration.ofSeconds(150));
 
     for (ManagedProcess node : cluster.getNodes()) {
-      assertThat(getFeatureVersion()).isEqualTo(2);
+      assertThat(getFeatureVersion()).isEqualTo(featureVersion);
       assertThat(node.terminate(TIMEOUT)).isTrue();
       upgradeNode(node);
       node.start();
@@ -76,7 +77,7 @@ class ReleaseUpgradeCheck {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"f51b94a", "c278b74", "a5a306fe"})
+  @ValueSource(strings = {"f51b94a", "c278b74", "a5a306fe", "2db8089e"})
   void opensAllDataAfterSigkillWithWorkInFlight(String release) throws IOException {
     startRelease(release, Duration.ofSeconds(75));
     Waits.sleep(STEP_DURATION);
@@ -113,12 +114,16 @@ class ReleaseUpgradeCheck {
                 directory.resolve("cluster"), PortRange.findFreeRange(), 3, 2, null, jar));
     cluster.getNodes().forEach(node -> node.getSpec().setHome(home));
     cluster.getWorkers().forEach(worker -> worker.getSpec().setHome(home));
-    cluster
-        .getMocks()
-        .setConfigurationEditor(
-            yaml -> yaml.replaceAll("(?m)^ +(success|lookup_retention): .*\n", ""));
     cluster.limitCompilersOnFewCores();
-    cluster.start();
+    if (release.equals("2db8089e")) {
+      cluster.start(directory.resolve("archive").toString());
+    } else {
+      cluster
+          .getMocks()
+          .setConfigurationEditor(
+              yaml -> yaml.replaceAll("(?m)^ +(success|lookup_retention): .*\n", ""));
+      cluster.start();
+    }
     Files.writeString(
         getUpgradedProvidersFile(), cluster.getMocks().getProviders().getConfigurationYaml());
 

@@ -58,11 +58,16 @@ final class FixtureCluster implements AutoCloseable {
 
   /** Archives the nodes' directories and the expected content, and deletes {@code directory}. */
   static void archiveDirectory(Path directory, int nodeCount, Path archive) {
+    archiveDirectory(
+        directory, IntStream.range(0, nodeCount).mapToObj(LocalCluster::getNodeId).toList(), archive);
+  }
+
+  static void archiveDirectory(Path directory, List<String> childNames, Path archive) {
     // RocksDB's LOG files are diagnostics, with the paths of this machine.
     var command = new ArrayList<>(List.of("tar", "-czf", archive.toString(), "--exclude=LOG*"));
     command.add("--exclude=reserve");
     command.addAll(List.of("-C", directory.toString(), EXPECTED_FILE_NAME));
-    IntStream.range(0, nodeCount).mapToObj(LocalCluster::getNodeId).forEach(command::add);
+    command.addAll(childNames);
     Commands.run(command.toArray(String[]::new));
     Directories.deleteRecursively(directory);
   }

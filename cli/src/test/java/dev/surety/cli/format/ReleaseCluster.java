@@ -17,6 +17,11 @@ import java.util.function.BooleanSupplier;
 final class ReleaseCluster implements AutoCloseable {
   static final String ARCHIVE_NAME = "data.tar.gz";
 
+  /** Has the directory {@link #STORE_DIRECTORY_NAME} of a run with the archive, and no node's disk. */
+  static final String STORE_FILE_NAME = "archive.tar.gz";
+
+  static final String STORE_DIRECTORY_NAME = "archive";
+
   /** State with a history of this size fits into the checkpoint, or does not. */
   static final Map<String, Integer> HISTORY_SIZES_BY_STREAM = Map.of("inline", 3, "spilled", 2000);
 

@@ -18,13 +18,13 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 
 /**
- * Writes the jars and the data of a release fixture, with the distribution in surety.home. To add a
+ * Writes the jars, the data directories and the archive of a release fixture, with the distribution in surety.home. To add a
  * fixture, copy the newest one to cli/src/test/resources/releases/VERSION, build, and run with JDK
  * 25:
  *
  * <pre>
  * java -Dsurety.home=cli/target/surety \
- *   -cp cli/target/surety/lib/surety-cli.jar:cli/target/test-classes \
+ *   -cp cli/target/surety/lib/surety-cli.jar:harness/target/classes:cli/target/test-classes \
  *   dev.surety.cli.format.ReleaseFixtureWriter cli/src/test/resources/releases/VERSION 7400
  * </pre>
  */
@@ -49,14 +49,28 @@ final class ReleaseFixtureWriter {
     buildJar(fixture.resolve("processors"), directory.resolve("processors"));
     buildJar(fixture.resolve("connector"), directory.resolve("connector"));
     var ports = new PortRange(Integer.parseInt(arguments[1]));
+    runCluster(fixture, directory, ports, false);
+    FixtureCluster.archiveDirectory(directory, 3, fixture.resolve(ReleaseCluster.ARCHIVE_NAME));
+
+    directory = Files.createTempDirectory("surety-fixture");
+    runCluster(fixture, directory, ports, true);
+    FixtureCluster.archiveDirectory(
+        directory,
+        List.of(ReleaseCluster.STORE_DIRECTORY_NAME),
+        fixture.resolve(ReleaseCluster.STORE_FILE_NAME));
+  }
+
+  private static void runCluster(Path fixture, Path directory, PortRange ports, boolean hasArchive)
+      throws IOException {
     try (var ledger = new MockLedger(new MockLedger.Content(List.of(), Map.of()), true);
         var cluster =
             new ReleaseCluster(fixture, fixture.resolve("providers.yaml"), directory, ports)) {
+      cluster.processes.start(
+          hasArchive ? directory.resolve(ReleaseCluster.STORE_DIRECTORY_NAME).toString() : null);
       Observations observations = new ReleaseFixtureWriter(cluster, ledger).runWorkload();
       MockLedger.MAPPER.writeValue(
           directory.resolve(FixtureCluster.EXPECTED_FILE_NAME).toFile(), observations);
     }
-    FixtureCluster.archiveDirectory(directory, 3, fixture.resolve(ReleaseCluster.ARCHIVE_NAME));
   }
 
   private static void buildJar(Path sourceDirectory, Path classDirectory) throws IOException {
@@ -73,7 +87,6 @@ final class ReleaseFixtureWriter {
   }
 
   private Observations runWorkload() {
-    cluster.processes.start();
     appends.addAll(cluster.appendProfileEvents("store", "profile.stored"));
     appends.add(cluster.appendEvent("scheduled", "schedule", "charge.scheduled", "{}"));
     appends.add(cluster.appendEvent("parked", "unsupported", "charge.unsupported", "{}"));

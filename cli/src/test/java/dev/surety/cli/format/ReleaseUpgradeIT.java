@@ -21,31 +21,20 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Starts this build on the directories of three nodes of a release that were killed under load,
+ * Starts this build on the directories of three nodes of a release that were killed under load, or on their archive,
  * with a processor jar and a connector jar of that release. See docs/internals/storage-format.md.
  */
 class ReleaseUpgradeIT {
+  private static final Path FIXTURES = Path.of("src/test/resources/releases");
+
+  @TempDir Path directory;
+
   @ParameterizedTest
-  @ValueSource(strings = {"f51b94a", "c278b74", "a5a306fe"})
-  void keepsAllDataAndSettlesOpenWorkExactlyOnce(String release, @TempDir Path directory)
-      throws IOException {
-    Path fixture = Path.of("src/test/resources/releases", release);
-    Commands.run(
-        "tar",
-        "-xzf",
-        fixture.resolve(ReleaseCluster.ARCHIVE_NAME).toString(),
-        "-C",
-        directory.toString());
-    Observations expected =
-        MockLedger.MAPPER.readValue(
-            directory.resolve(FixtureCluster.EXPECTED_FILE_NAME).toFile(), Observations.class);
+  @ValueSource(strings = {"f51b94a", "c278b74", "a5a306fe", "2db8089e"})
+  void keepsAllDataAndSettlesOpenWorkExactlyOnce(String release) throws IOException {
+    Observations expected = unpackFixture(release, ReleaseCluster.ARCHIVE_NAME);
     try (var ledger = new MockLedger(expected.ledger(), false);
-        var cluster =
-            new ReleaseCluster(
-                fixture,
-                upgradeProvidersFile(fixture, directory),
-                directory,
-                PortRange.findFreeRange())) {
+        var cluster = createCluster(release)) {
       for (int index = 0; index < cluster.processes.getNodes().size(); index++) {
         FixtureMarkers.updateFileId(cluster.processes.getDataDirectory(index));
       }
@@ -61,6 +50,46 @@ class ReleaseUpgradeIT {
         client.sendJson("POST", "/v1/providers/" + name + "/resume", new byte[0]);
       }
 
+      assertWorkSettlesExactlyOnce(cluster, ledger, expected);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = "2db8089e")
+  void restoresTheArchiveAndSettlesOpenWorkExactlyOnce(String release) throws IOException {
+    Observations expected = unpackFixture(release, ReleaseCluster.STORE_FILE_NAME);
+    try (var ledger = new MockLedger(expected.ledger(), false);
+        var cluster = createCluster(release)) {
+      Path store = directory.resolve(ReleaseCluster.STORE_DIRECTORY_NAME);
+      cluster.processes.getNodes().forEach(node -> node.getSpec().setOption("--restore-from", store));
+      cluster.processes.start();
+      assertRecordsAreComplete(cluster, expected);
+      // The archive may lack the last acknowledged appends, which their producers repeat.
+      for (Append append : expected.appends()) {
+        cluster.appendEvent(append.stream(), append.id(), append.type(), append.dataJson());
+      }
+      assertThat(ledger.getContent()).isEqualTo(expected.ledger());
+      cluster.processes.confirmRestore();
+
+      assertWorkSettlesExactlyOnce(cluster, ledger, expected);
+    }
+  }
+
+  private Observations unpackFixture(String release, String fileName) throws IOException {
+    Path file = FIXTURES.resolve(release).resolve(fileName);
+    Commands.run("tar", "-xzf", file.toString(), "-C", directory.toString());
+    return MockLedger.MAPPER.readValue(
+        directory.resolve(FixtureCluster.EXPECTED_FILE_NAME).toFile(), Observations.class);
+  }
+
+  private ReleaseCluster createCluster(String release) throws IOException {
+    Path fixture = FIXTURES.resolve(release);
+    return new ReleaseCluster(
+        fixture, upgradeProvidersFile(fixture, directory), directory, PortRange.findFreeRange());
+  }
+
+  private static void assertWorkSettlesExactlyOnce(
+      ReleaseCluster cluster, MockLedger ledger, Observations expected) {
       cluster.postJson("parked", "/processors/billing/skip", "{\"event_offset\":0}");
       cluster.appendEvent("scheduled", "cancel", "charge.cancelled", "{}");
       cluster.appendProfileEvents("verify-again", "profile.verified");
@@ -90,10 +119,9 @@ class ReleaseUpgradeIT {
         }
       }
       assertThat(effectsByStream.get("timers")).extracting(Effect::target).containsExactly("due");
-    }
   }
 
-  private static void assertDataIsComplete(ReleaseCluster cluster, Observations expected) {
+  private static void assertRecordsAreComplete(ReleaseCluster cluster, Observations expected) {
     // As text, because the client's parser and the fixture's represent decimals differently.
     expected
         .recordsByStream()
@@ -101,6 +129,10 @@ class ReleaseUpgradeIT {
             (stream, records) ->
                 assertThat(cluster.readRecords(stream).stream().map(JsonNode::toString))
                     .startsWith(records.stream().map(JsonNode::toString).toArray(String[]::new)));
+  }
+
+  private static void assertDataIsComplete(ReleaseCluster cluster, Observations expected) {
+    assertRecordsAreComplete(cluster, expected);
     expected.appends().stream()
         .collect(groupingBy(Append::stream))
         .forEach(
@@ -162,8 +194,12 @@ class ReleaseUpgradeIT {
 
   /** Performs the upgrade step of 0.4.0 on a copy of the release's file. */
   private static Path upgradeProvidersFile(Path fixture, Path directory) throws IOException {
+    String released = Files.readString(fixture.resolve("providers.yaml"));
+    if (released.contains("success:")) {
+      return fixture.resolve("providers.yaml");
+    }
     String yaml =
-        Files.readString(fixture.resolve("providers.yaml"))
+        released
             .replaceAll("(?m)^( +)connector: http$", "$0\n$1success: protocol")
             .replace("lookup_lag: 0s", "lookup_lag: 0s, lookup_retention: 3650d");
     return Files.writeString(directory.resolve("upgraded-providers.yaml"), yaml);

@@ -16,11 +16,11 @@ import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * An entry of a released feature version applies as it did in 0.3.0, or replicas diverge. The
+ * An entry of a released feature version applies as it did in its release, or replicas diverge. The
  * digests never change: a failure means that a changed rule needs a new feature version.
  */
 @ParameterizedClass
-@ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.3.0-supplement"})
+@ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.3.0-supplement", "0.4.0"})
 class PinnedLogTest {
   private final List<PinnedLog> partitionLogs = new ArrayList<>();
   private final List<PinnedLog> metadataLogs = new ArrayList<>();
