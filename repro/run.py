@@ -1,5 +1,8 @@
 #!/usr/bin/env python3
-"""Runs reproduction scripts against the build in the working directory, and prints one line for each."""
+"""Runs reproduction scripts against the build in the working directory, and prints one line for each.
+
+A script that open-bugs.txt lists must fail, and every other one must pass.
+"""
 import argparse
 import os
 import pathlib
@@ -14,12 +17,23 @@ from concurrent.futures import ThreadPoolExecutor
 
 PORTS_PER_JOB = 200
 TIMEOUT_S = 420
-VERDICTS = {0: "pass", 1: "FAIL"}
+OPEN_BUG_RUN_COUNT = 3
+VERDICTS = {0: "pass", 1: "fail"}
 SCRIPT_DIRECTORY = pathlib.Path(__file__).resolve().parent
 
 
+def read_names(file_name: str) -> set[str]:
+    path = SCRIPT_DIRECTORY / file_name
+    lines = path.read_text().splitlines() if path.exists() else []
+    names = {line for line in lines if line and not line.startswith("#")}
+    for name in names:
+        if not (SCRIPT_DIRECTORY / f"{name}.py").exists():
+            parser.error(f"{file_name}: no script has the name {name}")
+    return names
+
+
 def run_script(script: pathlib.Path) -> bool:
-    """Returns whether the script has passed."""
+    """Returns whether the script's verdict is the expected one."""
     port = free_ports.get()
     log_file = log_directory / f"{script.stem}.log"
     start_time = time.monotonic()
@@ -48,10 +62,18 @@ def run_script(script: pathlib.Path) -> bool:
     output = log_file.read_text(errors="replace").strip()
     # An uncaught exception of the script also exits with 1.
     is_script_error = child.returncode != 0 and f'File "{script}"' in output
-    verdict = "ERROR" if is_script_error else VERDICTS.get(child.returncode, "ERROR")
+    verdict = "error" if is_script_error else VERDICTS.get(child.returncode, "error")
+    expected = "fail" if script.stem in open_bugs and not options.without_trigger else "pass"
+    label = f"{verdict}, as expected" if verdict == expected else f"{verdict.upper()}, expected {expected}"
     last_line = output.rpartition("\n")[2][:300]
-    print(f"{verdict}: {script.stem} ({time.monotonic() - start_time:.0f} s): {last_line}", flush=True)
-    return verdict == "pass"
+    print(f"{label}: {script.stem} ({time.monotonic() - start_time:.0f} s): {last_line}", flush=True)
+    return verdict == expected
+
+
+def check_script(script: pathlib.Path) -> bool:
+    """An open bug may depend on timing, so one run that does not show it is no proof of a fix."""
+    is_open = script.stem in open_bugs and not options.without_trigger
+    return any(run_script(script) for _ in range(OPEN_BUG_RUN_COUNT if is_open else 1))
 
 
 parser = argparse.ArgumentParser(description=__doc__)
@@ -60,6 +82,7 @@ parser.add_argument("--jobs", type=int, default=max(1, (os.cpu_count() or 1) // 
 parser.add_argument("--port", type=int, default=24000, help=f"first loopback port; each job uses {PORTS_PER_JOB}")
 parser.add_argument("--without-trigger", action="store_true", help="omit each trigger, so that every script must pass")
 options = parser.parse_args()
+open_bugs = read_names("open-bugs.txt")
 scripts = [
     script
     for script in sorted(SCRIPT_DIRECTORY.glob("*__*.py"))
@@ -73,7 +96,7 @@ free_ports: queue.Queue[int] = queue.Queue()
 for index in range(options.jobs):
     free_ports.put(options.port + index * PORTS_PER_JOB)
 with ThreadPoolExecutor(options.jobs) as pool:
-    results = list(pool.map(run_script, scripts))
+    results = list(pool.map(check_script, scripts))
 if all(results):
     shutil.rmtree(log_directory)
 else:

@@ -59,7 +59,9 @@ final class FixtureCluster implements AutoCloseable {
   /** Archives the nodes' directories and the expected content, and deletes {@code directory}. */
   static void archiveDirectory(Path directory, int nodeCount, Path archive) {
     archiveDirectory(
-        directory, IntStream.range(0, nodeCount).mapToObj(LocalCluster::getNodeId).toList(), archive);
+        directory,
+        IntStream.range(0, nodeCount).mapToObj(LocalCluster::getNodeId).toList(),
+        archive);
   }
 
   static void archiveDirectory(Path directory, List<String> childNames, Path archive) {

@@ -17,7 +17,9 @@ import java.util.function.BooleanSupplier;
 final class ReleaseCluster implements AutoCloseable {
   static final String ARCHIVE_NAME = "data.tar.gz";
 
-  /** Has the directory {@link #STORE_DIRECTORY_NAME} of a run with the archive, and no node's disk. */
+  /**
+   * Has the directory {@link #STORE_DIRECTORY_NAME} of a run with the archive, and no node's disk.
+   */
   static final String STORE_FILE_NAME = "archive.tar.gz";
 
   static final String STORE_DIRECTORY_NAME = "archive";

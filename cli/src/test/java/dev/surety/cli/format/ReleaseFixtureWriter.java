@@ -18,9 +18,9 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 
 /**
- * Writes the jars, the data directories and the archive of a release fixture, with the distribution in surety.home. To add a
- * fixture, copy the newest one to cli/src/test/resources/releases/VERSION, build, and run with JDK
- * 25:
+ * Writes the jars, the data directories and the archive of a release fixture, with the distribution
+ * in surety.home. To add a fixture, copy the newest one to cli/src/test/resources/releases/VERSION,
+ * build, and run with JDK 25:
  *
  * <pre>
  * java -Dsurety.home=cli/target/surety \

@@ -21,8 +21,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Starts this build on the directories of three nodes of a release that were killed under load, or on their archive,
- * with a processor jar and a connector jar of that release. See docs/internals/storage-format.md.
+ * Starts this build on the directories of three nodes of a release that were killed under load, or
+ * on their archive, with a processor jar and a connector jar of that release. See
+ * docs/internals/storage-format.md.
  */
 class ReleaseUpgradeIT {
   private static final Path FIXTURES = Path.of("src/test/resources/releases");
@@ -61,7 +62,10 @@ class ReleaseUpgradeIT {
     try (var ledger = new MockLedger(expected.ledger(), false);
         var cluster = createCluster(release)) {
       Path store = directory.resolve(ReleaseCluster.STORE_DIRECTORY_NAME);
-      cluster.processes.getNodes().forEach(node -> node.getSpec().setOption("--restore-from", store));
+      cluster
+          .processes
+          .getNodes()
+          .forEach(node -> node.getSpec().setOption("--restore-from", store));
       cluster.processes.start();
       assertRecordsAreComplete(cluster, expected);
       // The archive may lack the last acknowledged appends, which their producers repeat.
@@ -90,35 +94,34 @@ class ReleaseUpgradeIT {
 
   private static void assertWorkSettlesExactlyOnce(
       ReleaseCluster cluster, MockLedger ledger, Observations expected) {
-      cluster.postJson("parked", "/processors/billing/skip", "{\"event_offset\":0}");
-      cluster.appendEvent("scheduled", "cancel", "charge.cancelled", "{}");
-      cluster.appendProfileEvents("verify-again", "profile.verified");
-      cluster.requestCharge("load-0", "after-upgrade", "keyless", "customer");
-      cluster.waitUntil(
-          "timers", () -> !cluster.readData("timers", "surety.timer.fired").isEmpty());
-      List<String> streams = expected.appends().stream().map(Append::stream).distinct().toList();
-      streams.forEach(cluster::waitUntilIdle);
+    cluster.postJson("parked", "/processors/billing/skip", "{\"event_offset\":0}");
+    cluster.appendEvent("scheduled", "cancel", "charge.cancelled", "{}");
+    cluster.appendProfileEvents("verify-again", "profile.verified");
+    cluster.requestCharge("load-0", "after-upgrade", "keyless", "customer");
+    cluster.waitUntil("timers", () -> !cluster.readData("timers", "surety.timer.fired").isEmpty());
+    List<String> streams = expected.appends().stream().map(Append::stream).distinct().toList();
+    streams.forEach(cluster::waitUntilIdle);
 
-      var effectsByStream =
-          ledger.getContent().effects().stream().collect(groupingBy(Effect::stream));
-      for (String stream : streams) {
-        List<Effect> effects = effectsByStream.getOrDefault(stream, List.of());
-        if (stream.equals("scheduled")) {
-          assertThat(effects).isEmpty();
-          assertThat(getAuditCount(cluster, stream, "CANCELLED")).isOne();
-          continue;
-        }
-        assertFulfilledOnceInOrder(cluster, stream, effects);
-        if (ReleaseCluster.HISTORY_SIZES_BY_STREAM.containsKey(stream)) {
-          // The release sent the first payload, and this build the second.
-          assertThat(effects).hasSize(2);
-          assertThat(effects.getLast().payloadJson()).isEqualTo(effects.getFirst().payloadJson());
-          assertThat(getAuditCount(cluster, stream, "profile")).isEqualTo(2);
-        } else {
-          assertOneChargePerRequest(cluster, stream, effects);
-        }
+    var effectsByStream =
+        ledger.getContent().effects().stream().collect(groupingBy(Effect::stream));
+    for (String stream : streams) {
+      List<Effect> effects = effectsByStream.getOrDefault(stream, List.of());
+      if (stream.equals("scheduled")) {
+        assertThat(effects).isEmpty();
+        assertThat(getAuditCount(cluster, stream, "CANCELLED")).isOne();
+        continue;
       }
-      assertThat(effectsByStream.get("timers")).extracting(Effect::target).containsExactly("due");
+      assertFulfilledOnceInOrder(cluster, stream, effects);
+      if (ReleaseCluster.HISTORY_SIZES_BY_STREAM.containsKey(stream)) {
+        // The release sent the first payload, and this build the second.
+        assertThat(effects).hasSize(2);
+        assertThat(effects.getLast().payloadJson()).isEqualTo(effects.getFirst().payloadJson());
+        assertThat(getAuditCount(cluster, stream, "profile")).isEqualTo(2);
+      } else {
+        assertOneChargePerRequest(cluster, stream, effects);
+      }
+    }
+    assertThat(effectsByStream.get("timers")).extracting(Effect::target).containsExactly("due");
   }
 
   private static void assertRecordsAreComplete(ReleaseCluster cluster, Observations expected) {
