@@ -22,6 +22,7 @@ import dev.surety.harness.conformance.WorkerConformanceCommand;
 import dev.surety.harness.demo.DemoCommand;
 import dev.surety.harness.provider.command.MockProvidersCommand;
 import dev.surety.node.server.NodeCommand;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
@@ -30,6 +31,7 @@ import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.ScopeType;
 import picocli.CommandLine.UnmatchedArgumentException;
 
@@ -95,8 +97,30 @@ public final class Main {
         .setOut(StandardOutput.openDescriptor())
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
+        .setExecutionStrategy(Main::executeCommand)
         .setParameterExceptionHandler((error, ignored) -> reportUsageError(error))
         .setExecutionExceptionHandler((error, failed, ignored) -> reportFailure(error, failed));
+  }
+
+  /** Picocli reads a name such as -V7k as a request for the version, which would exit with 0. */
+  private static int executeCommand(ParseResult parsed) {
+    List<String> arguments = parsed.originalArgs();
+    ParseResult last = parsed;
+    while (last.hasSubcommand()) {
+      last = last.subcommand();
+    }
+    boolean isExplicit =
+        arguments.contains("--help")
+            || arguments.contains("--version")
+            || (last.matchedArgs().size() == 1
+                && last.unmatched().isEmpty()
+                && List.of("-h", "-V").contains(arguments.getLast()));
+    if ((last.isUsageHelpRequested() || last.isVersionHelpRequested()) && !isExplicit) {
+      throw new ParameterException(
+          last.commandSpec().commandLine(),
+          "-h and -V take no other argument. Put -- before a name that starts with a dash");
+    }
+    return new CommandLine.RunLast().execute(parsed);
   }
 
   private static int reportUsageError(ParameterException error) {

@@ -293,6 +293,31 @@ class CommandFailureTest {
     assertThat(errors.toString()).doesNotContain("Missing required", "Unknown option");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "append -V7kQx2mR9",
+        "append -hx",
+        "append -h events.json",
+        "import -V1",
+        "tokens revoke -h1",
+        "streams erase -V1StGXR8 --yes --wait",
+        "streams erase -V --yes"
+      })
+  void exitsWith2ForANameThatStartsLikeAHelpOption(String command) {
+    assertThat(runCommand(createOutput(), command)).isEqualTo(2);
+    assertThat(errors.toString()).contains("Put -- before");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"-V", "-h", "append -h", "append s --help", "streams erase -h"})
+  void printsTheRequestedHelp(String command) {
+    var text = new ByteArrayOutputStream();
+
+    assertThat(runCommand(new StandardOutput(text, () -> false), command)).isZero();
+    assertThat(text.toString(UTF_8)).contains("surety");
+  }
+
   private static StandardOutput createOutput() {
     return new StandardOutput(new ByteArrayOutputStream(), () -> false);
   }
