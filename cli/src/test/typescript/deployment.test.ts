@@ -86,3 +86,12 @@ test('the chart refuses settings that cannot work', { skip: !HELM }, () => {
   assert.throws(() => renderChart('archive.url=,archive.restore=true'), /archive.restore: needs archive.url/);
   assert.doesNotMatch(renderChart('archive.url=s3://bucket/surety'), /ReadWriteMany/);
 });
+
+test('the image has no other file of the directory than the programs and jars', () => {
+  const dockerfile = readFileSync(join(SURETY_HOME, 'deploy/Dockerfile'), 'utf8');
+  const sources = [...dockerfile.matchAll(/^(?:COPY|ADD) (.+) \S+$/gm)].flatMap((match) => match[1]?.split(' ') ?? []);
+  assert.deepEqual(
+    sources.filter((source) => !source.endsWith('.jar')),
+    ['bin', 'lib', 'README.md'],
+  );
+});

@@ -13,6 +13,7 @@ for library in surety-worker surety-sdk surety-protocol protobuf-java jackson-co
 done
 main_class=dev.surety.worker.WorkerMain
 options+=(
+  "${portable_cache_options[@]}"
   # An event that exhausts the heap fails by itself.
   -XX:-ExitOnOutOfMemoryError
   -XX:+UseSerialGC -XX:MaxRAMPercentage=67 -XX:ErgoHeapSizeLimit=1g -Xmn64m
@@ -92,7 +93,7 @@ fi
 # processors that compute a lot, SURETY_JAVA_OPTS=-XX:TieredStopAtLevel=4 turns it on.
 options+=(-XX:TieredStopAtLevel=1)
 # The profiles in the cache would queue every method of the training run ahead of the hot ones.
-options+=(-XX:+UnlockDiagnosticVMOptions -XX:-AOTReplayTraining)
+options+=(-XX:-AOTReplayTraining)
 # Interpreted code makes an event far more expensive, so every compiler thread starts at once.
 options+=(-XX:-UseDynamicNumberOfCompilerThreads)
 

@@ -31,7 +31,9 @@ class StartupCacheIT {
       workers
           .getFirst()
           .getSpec()
-          .setEnvironment("SURETY_JAVA_OPTS", "-Xlog:class+load:" + classLog);
+          .setEnvironment(
+              "SURETY_JAVA_OPTS",
+              "-XX:+AOTAdapterCaching -Xlog:class+load,aot+codecache+init:" + classLog);
       cluster.deploy(ScriptedProcessor.Fixed.class);
       cluster.processes.waitUntilReady();
       cluster.append("s", "e", List.of("throw"), "");
@@ -39,6 +41,8 @@ class StartupCacheIT {
     }
 
     assertThat(Files.readString(classLog))
+        // Machine code would crash a worker on another processor.
+        .contains("AOT Code Cache is empty")
         .contains("dev.surety.worker.Worker" + FROM_CACHE)
         .contains(ScriptedProcessor.class.getName() + FROM_CACHE)
         .contains(ScriptedProcessor.Fixed.class.getName() + " source: file:");
