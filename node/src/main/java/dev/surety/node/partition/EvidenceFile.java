@@ -4,6 +4,7 @@ import dev.surety.node.storage.CorruptStateException;
 import dev.surety.node.storage.StorageFiles;
 import dev.surety.protocol.PartitionRequest;
 import dev.surety.protocol.UncommittedEvidence;
+import dev.surety.raft.wal.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -33,15 +34,20 @@ public final class EvidenceFile implements AutoCloseable {
   private Set<PartitionRequest> written;
   private boolean closed;
 
-  /** A corrupt file is ignored: its doubts are then resolved as after a lost disk. */
-  public EvidenceFile(Path file) {
+  /**
+   * Deletes an interrupted write and an unreadable file, which no erasure would reach. Their doubts
+   * are then resolved as after a lost disk.
+   */
+  public EvidenceFile(Path file) throws IOException {
     this.file = file;
+    Files.deleteIfExists(DurableFiles.getTemporaryFile(file));
     if (Files.exists(file)) {
       try {
         requests.addAll(
             StorageFiles.readMessage(file, UncommittedEvidence.parser()).getRequestsList());
       } catch (IOException | CorruptStateException e) {
         LOG.atError().addKeyValue("file", file).setCause(e).log("Cannot read the saved evidence");
+        Files.delete(file);
       }
     }
     written = Set.copyOf(requests);
@@ -77,10 +83,14 @@ public final class EvidenceFile implements AutoCloseable {
   private synchronized void writeFile() {
     writeScheduled.set(false);
     Set<PartitionRequest> current = Set.copyOf(requests);
-    if (closed || current.equals(written)) {
+    if (closed) {
       return;
     }
     try {
+      Files.deleteIfExists(DurableFiles.getTemporaryFile(file)); // A failed write leaves it.
+      if (current.equals(written)) {
+        return;
+      }
       if (current.isEmpty()) {
         Files.deleteIfExists(file);
       } else {

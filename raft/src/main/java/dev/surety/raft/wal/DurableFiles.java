@@ -64,7 +64,8 @@ public final class DurableFiles {
     syncPath(Files.write(getTemporaryFile(file), content));
   }
 
-  private static Path getTemporaryFile(Path file) {
+  /** Returns the file that an interrupted or failed write of {@code file} leaves. */
+  public static Path getTemporaryFile(Path file) {
     return file.resolveSibling(file.getFileName() + ".tmp");
   }
 
