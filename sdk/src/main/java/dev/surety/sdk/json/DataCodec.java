@@ -186,8 +186,9 @@ public final class DataCodec {
   }
 
   static IllegalArgumentException createMismatch(String description, Type type, IOException cause) {
+    // Spans export the first line, and Jackson's message quotes the value.
     return new IllegalArgumentException(
-        "%s%s: expected JSON for %s: %s"
+        "%s%s: expected JSON for %s\n%s"
             .formatted(description, formatField(cause), type.getTypeName(), cause.getMessage()),
         cause);
   }
