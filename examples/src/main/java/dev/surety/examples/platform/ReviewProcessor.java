@@ -67,8 +67,14 @@ public final class ReviewProcessor implements Processor {
               .withAccount(destination.organization()));
     } else {
       context.remove(DESTINATION.forId(reviewId));
-      context.emitEvent(
-          outcome instanceof Outcome.Fulfilled ? "review.posted" : "review.failed", destination);
+      String type =
+          switch (outcome) {
+            case Outcome.Fulfilled posted -> "review.posted";
+            case Outcome.Unknown unknown -> "review.unknown";
+            case Outcome.Failed failed -> "review.failed";
+            case Outcome.Expired expired -> "review.failed";
+          };
+      context.emitEvent(type, destination);
     }
   }
 }

@@ -2,6 +2,7 @@ package dev.surety.examples.platform;
 
 import dev.surety.examples.platform.MeterProcessor.Usage;
 import dev.surety.sdk.Event;
+import dev.surety.sdk.Finding;
 import dev.surety.sdk.Obligation;
 import dev.surety.sdk.Outcome;
 import dev.surety.sdk.Processor;
@@ -18,7 +19,7 @@ import java.util.Objects;
 @ProcessorSpec(
     id = SandboxProcessor.ID,
     start = StartPosition.EARLIEST,
-    eventTypes = {"sandbox.opened", "sandbox.closed", Outcome.EVENT_TYPE},
+    eventTypes = {"sandbox.opened", "sandbox.closed", Outcome.EVENT_TYPE, Finding.EVENT_TYPE},
     timerNames = "teardown/*")
 public final class SandboxProcessor implements Processor {
   static final String ID = "platform-sandbox";
@@ -63,9 +64,14 @@ public final class SandboxProcessor implements Processor {
     } else {
       event
           .outcome()
+          .or(() -> event.finding().filter(SandboxProcessor::resolvesCreation).map(Finding::outcome))
           .filter(outcome -> outcome.obligation().processorId().equals(ID))
           .ifPresent(outcome -> handleOutcome(outcome, event, context));
     }
+  }
+
+  private static boolean resolvesCreation(Finding finding) {
+    return !finding.isCorrection() && finding.outcome().obligation().operation().equals("create");
   }
 
   private static void createSandbox(Request request, ProcessorContext context) {
@@ -100,6 +106,9 @@ public final class SandboxProcessor implements Processor {
       Duration lifetime = sandbox.stage() == Stage.CREATING ? request.lifetime() : Duration.ZERO;
       storeSandbox(request, Stage.RUNNING, id, context);
       context.setTimer("teardown/" + name, event.time().plus(lifetime), id);
+    } else if (isCreation && outcome instanceof Outcome.Unknown) {
+      // The sandbox may exist, so its state stays until an operator's finding.
+      context.emitEvent("sandbox.unknown", Map.of("name", name));
     } else if (!isCreation && !(outcome instanceof Outcome.Fulfilled)) {
       // Deleting by id is safe to repeat, also after an unknown outcome.
       storeSandbox(request, Stage.RUNNING, sandbox.id(), context);

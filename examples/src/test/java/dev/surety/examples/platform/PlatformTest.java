@@ -128,6 +128,40 @@ class PlatformTest {
   }
 
   @Test
+  void billsAndDeletesUnknownSandboxOnceItIsFound() {
+    openSandbox(Reply.neverAnswered());
+    kit.advanceTime(Duration.ofDays(2));
+    assertThat(listTypes(PROJECT)).contains("sandbox.unknown").doesNotContain("sandbox.failed");
+
+    kit.resolveAsFulfilled(kit.getOutcomes(PROJECT).getFirst().obligation(), Map.of("id", "sb_1"));
+    kit.advanceTime(PERIOD.multipliedBy(2));
+
+    assertThat(listTypes(PROJECT)).containsOnlyOnce("sandbox.deleted");
+    assertThat(listCharges()).containsExactly(SandboxProcessor.PRICE_CENTS);
+  }
+
+  @Test
+  void reportsUnknownSandboxAsFailedOnceItIsDenied() {
+    openSandbox(Reply.neverAnswered());
+    kit.advanceTime(Duration.ofDays(2));
+
+    kit.resolveAsExpired(kit.getOutcomes(PROJECT).getFirst().obligation());
+
+    assertThat(listTypes(PROJECT)).containsSubsequence("sandbox.unknown", "sandbox.failed");
+  }
+
+  @Test
+  void doesNotReportUnknownCommentAsFailed() {
+    model.enqueueReplies(Reply.applied(Map.of("text", "Add a test.")));
+    comments.enqueueReplies(Reply.neverAnswered());
+
+    kit.append(PROJECT, "pull_request.opened", new PullRequest(ORGANIZATION, "shop", 7, "+x"));
+    kit.advanceTime(Duration.ofDays(2));
+
+    assertThat(listTypes(PROJECT)).contains("review.unknown").doesNotContain("review.failed");
+  }
+
+  @Test
   void postsResultOfModelOnce() {
     model.enqueueReplies(Reply.applied(Map.of("text", "Add a test.")));
     comments.enqueueReplies(Reply.applied().afterLostResponse());

@@ -25,6 +25,8 @@ public final class PlatformCheck {
           "usage.reported",
           "sandbox.deleted",
           "sandbox.failed",
+          "sandbox.unknown",
+          "review.unknown",
           "review.posted",
           "review.failed");
 
