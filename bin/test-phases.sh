@@ -46,7 +46,7 @@ install_tools() {
   # These variables can name a browser's executable.
   [[ -n ${SURETY_BROWSER:-} ]] || install_tool chromium chromium-browser google-chrome
   [[ -n ${SURETY_FIREFOX:-} ]] || install_tool firefox-esr firefox
-  for tool in python3 black flake8 openssl gcc; do install_tool "$tool"; done
+  for tool in python3 black flake8 openssl gcc sqlite3 jq; do install_tool "$tool"; done
   unpack_promtool
 }
 

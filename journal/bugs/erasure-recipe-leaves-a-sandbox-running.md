@@ -1,0 +1,8 @@
+# The erasure recipe left a sandbox running
+
+- **Source:** `user__erasure_recipe_leaves_a_sandbox_running`. Found by the tester who acted as a new user (a model).
+- **Symptom:** the erasure discarded the timers of a sandbox's deletion and of an invoice.
+- **Cause:** the recipe waited for obligations, but not for timers.
+- **Fix:** the recipe ends the customer's work first, and erases only a stream without timers. A 409 for pending timers was the other option. It lost because the erasure guide promises that timers disappear, so an erasure job of 0.4.0 would start to fail for every stream with a recurring timer.
+- **Test:** the script, which runs the recipe's text.
+- **Cost:** none.
