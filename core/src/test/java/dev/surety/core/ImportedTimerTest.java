@@ -83,9 +83,23 @@ class ImportedTimerTest extends OperatorTestBase {
     runWorker();
     passDelay();
 
-    assertThat(listTimers(true)).containsExactly("a");
+    assertThat(listTimers(true)).containsExactly("a", "c");
     assertThat(getHead().getDiscardedTimerCount()).isEqualTo(1);
     assertThat(listCalledTargets()).containsExactly("cancel2");
+  }
+
+  @Test
+  void overdueTimerOfAPlainImportFiresOnlyIfItIsRestored() {
+    importEvents(false, createEvent("past1", "a"));
+    runWorker();
+    assertThat(getHead().getOverdueTimerCount()).isOne();
+    assertThat(runAction(BulkAction.BULK_ACTION_RESTORE_TIMERS)).containsExactly("overdue");
+    assertThat(listCalledTargets()).isEmpty();
+
+    sendPages(createBulkRequest(BulkAction.BULK_ACTION_RESTORE_TIMERS).setIncludesOverdue(true));
+    passDelay();
+
+    assertThat(listCalledTargets()).containsExactly("invoice");
   }
 
   @Test

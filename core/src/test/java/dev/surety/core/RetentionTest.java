@@ -168,10 +168,12 @@ class RetentionTest extends RetentionTestBase {
     fixture.grantPermits();
     fixture.advanceTime(RETENTION.minusSeconds(1));
     assertThat(fixture.getObligation(STREAM, 1).hasSettled()).isTrue();
-    assertThat(fixture.getStatistics().getRetention().getBlockedStreamCount()).isZero();
+    assertThat(getBlocker()).isEqualTo(TrimBlocker.TRIM_BLOCKER_RECENT_OUTCOME);
+    assertThat(fixture.getStatistics().getRetention().getBlockedStreamCount()).isOne();
 
     passRetention();
     assertThat(getFirstOffset()).isEqualTo(3);
+    assertThat(fixture.getStatistics().getRetention().getBlockedStreamCount()).isZero();
   }
 
   @Test

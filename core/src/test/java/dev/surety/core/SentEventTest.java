@@ -211,7 +211,7 @@ class SentEventTest extends OperatorTestBase {
         };
   }
 
-  private static ObligationRequest.Builder createSend(String stream, String type, int data) {
+  static ObligationRequest.Builder createSend(String stream, String type, int data) {
     return ObligationRequest.newBuilder()
         .setProvider(SentEvents.PROVIDER_NAME)
         .setTarget(stream)

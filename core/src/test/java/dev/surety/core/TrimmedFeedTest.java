@@ -11,10 +11,13 @@ import dev.surety.protocol.ObligationView;
 import dev.surety.protocol.PartitionRequest;
 import dev.surety.protocol.PartitionResponse;
 import dev.surety.protocol.ReadOutcomesRequest;
+import dev.surety.protocol.RetentionRule;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The outcome feed of a partition that trims the streams with one prefix. */
@@ -53,6 +56,57 @@ class TrimmedFeedTest extends RetentionTestBase {
 
     assertThat(listStreams(createRequest().setStartedAtMs(fixture.getWallMs())))
         .containsExactly("kept0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, OutcomeLog.CHUNK_SIZE})
+  void readerThatStartedBeforeTheRuleGetsAnError(int outcomeCount) {
+    settleObligations("other-", outcomeCount);
+    passRetention();
+    long firstPageMs = fixture.getWallMs();
+    fixture.advanceTime(Duration.ofSeconds(1));
+
+    setRules(createRule("other-", RETENTION, Duration.ZERO));
+    fixture.advanceTime(Duration.ofSeconds(10));
+
+    assertTrimmed(createRequest().setStartedAtMs(firstPageMs));
+    assertThat(listStreams(createRequest().setStartedAtMs(fixture.getWallMs()))).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "log-"})
+  void readerOfAKeptPrefixIgnoresTheDeletedChunksOfOthers(String trimmedPrefix) {
+    RetentionRule trimmed = createRule(trimmedPrefix, RETENTION, Duration.ZERO);
+    setRules(trimmed, createRule("log-kept", Duration.ZERO, Duration.ZERO));
+    settleObligations("log-a", OutcomeLog.CHUNK_SIZE);
+    settleObligations("log-kept", 1);
+    passRetention();
+    fixture.advanceTime(Duration.ofSeconds(2));
+    assertThat(countKeys(Table.OUTCOMES)).isOne();
+
+    assertThat(listStreams(createRequest().setSinceMs(1).setStreamPrefix("log-kept")))
+        .containsExactly("log-kept0");
+    for (String prefix : List.of("", "log", "log-", "log-a1")) {
+      assertTrimmed(createRequest().setSinceMs(1).setStreamPrefix(prefix));
+    }
+  }
+
+  @Test
+  void deletedChunksOutlastAChangeOfTheRules() {
+    settleObligations("log-a", OutcomeLog.CHUNK_SIZE);
+    passRetention();
+    fixture.advanceTime(Duration.ofSeconds(2));
+    setRules(
+        createRule("log-a", Duration.ZERO, Duration.ZERO),
+        createRule("other-", RETENTION, Duration.ZERO));
+    settleObligations("other-", OutcomeLog.CHUNK_SIZE);
+    passRetention();
+    fixture.advanceTime(Duration.ofSeconds(2));
+    assertThat(countKeys(Table.OUTCOMES)).isOne();
+
+    for (String prefix : List.of("log-", "log-a", "log-a1", "other-")) {
+      assertTrimmed(createRequest().setSinceMs(1).setStreamPrefix(prefix));
+    }
   }
 
   @Test

@@ -27,6 +27,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WaitTest extends OperatorTestBase {
   private static final int TIMEOUT_MS = 60_000;
@@ -101,6 +103,45 @@ class WaitTest extends OperatorTestBase {
     assertThat(getOnlyResult(startWait(createWait(0).setSettled(true))))
         .as("a repeat on a new leader")
         .isEqualTo(result);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void settledFollowsAnEventThatIsSentToTheSameStream(boolean isEmittedAgain) {
+    deployVersion(2, "a", "sent", "echo");
+    code =
+        (event, output) -> {
+          if (event.getType().equals("a")) {
+            output.addObligations(SentEventTest.createSend(STREAM, "sent", 0));
+          } else if (event.getType().equals("sent") && isEmittedAgain) {
+            output.addEmittedEvents(Event.newBuilder().setType("echo"));
+          } else {
+            output.addObligations(createObligation("charge"));
+          }
+        };
+    fixture.stallsCall = call -> true;
+    appendEvents("a1");
+    List<PartitionResponse> responses = startWait(createWait(0).setSettled(true).setTimeoutMs(500));
+
+    runWorker();
+    fixture.advanceTime(Duration.ofSeconds(1));
+
+    assertThat(getOnlyResult(responses).getStatus()).isEqualTo(WAIT_STATUS_TIMED_OUT);
+    assertThat(getOnlyResult(responses).getOpenObligationCount()).isOne();
+  }
+
+  @Test
+  void timeoutDuringTheScanReportsNoPartialCounts() {
+    appendEvents("a1");
+    fixture.append(
+        STREAM,
+        IntStream.range(0, 5_000)
+            .mapToObj(id -> createEvent("n" + id, "note"))
+            .toArray(Event[]::new));
+
+    List<PartitionResponse> responses = startWait(createWait(0).setSettled(true).setTimeoutMs(0));
+
+    assertThat(getOnlyResult(responses).getUnreadRecordCount()).isPositive();
   }
 
   @Test

@@ -11,6 +11,8 @@ public enum Rule {
   BOUNDED_REPEATS(2),
   /** An emitted event records the appended event from which it descends. */
   EMIT_ROOTS(2),
+  /** A change of the retention rules is dated, and deleted outcomes are bounded by prefix. */
+  DELETED_OUTCOME_BOUNDS(4),
   /** Events can have encoded attributes. */
   ENCODED_ATTRIBUTES(2),
   /** A stream can be erased. */
@@ -21,6 +23,8 @@ public enum Rule {
   LANE_FILTERS(3),
   /** A new stream's head has its greatest event id. */
   MAX_EVENT_IDS(3),
+  /** An expired obligation that stays for a recent outcome is reported as a blocker. */
+  RECENT_OUTCOME_BLOCKERS(4),
   /** A processor can send an event to another stream. */
   SENT_EVENTS(3),
   /** Retention rules delete settled history. */
@@ -47,6 +51,8 @@ public enum Rule {
   IMPORTED_TIMERS(3),
   /** A record of undeclared events says how many were imported. */
   IMPORTED_EVENT_COUNTS(2),
+  /** Every import lists its overdue timers, also one that keeps no timers. */
+  OVERDUE_IMPORTED_TIMERS(4),
   /** A parked event is retried unless it endangers its worker, and keeps the time of its park. */
   PARKED_RETRIES(3),
   /** An operator can bound the start offset that unversioned entries did not store. */

@@ -53,7 +53,7 @@ public final class ConfigurationApplier {
       return CommandResult.STALE;
     }
     BarrierApplier.applyConfiguration(state, configuration, nowMs);
-    TrimApplier.applyConfiguration(state, configuration);
+    TrimApplier.applyConfiguration(state, configuration, nowMs);
     Deployments deployments =
         DeploymentRules.applyDefinitions(
             state.getDeployments(),

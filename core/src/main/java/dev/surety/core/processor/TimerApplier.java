@@ -58,7 +58,9 @@ public final class TimerApplier {
       boolean isOverdue = source.getImported() && change.getDueAtMs() <= source.getTimeMs();
       if (!isDiscarded && !isOverdue) {
         insertTimer(stream, key, builder.build());
-      } else if (source.getKeepsTimers() || !isOverdue) {
+      } else if (source.getKeepsTimers()
+          || !isOverdue
+          || stream.state.isApplying(Rule.OVERDUE_IMPORTED_TIMERS)) {
         DiscardedTimers.addTimer(
             stream, processorId, change.getName(), builder.setOverdueAtImport(isOverdue).build());
       }

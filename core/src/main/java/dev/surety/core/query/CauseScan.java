@@ -14,7 +14,7 @@ import java.util.Set;
  * caused. Every record names its cause, which precedes it, so one pass finds them all.
  */
 final class CauseScan {
-  private static final long NO_CAUSE = -1;
+  private static final long NO_CAUSE = Long.MAX_VALUE;
 
   final Set<Wait> waits = new LinkedHashSet<>();
 
@@ -24,6 +24,7 @@ final class CauseScan {
   /** The first record that is not read. */
   long nextOffset;
 
+  /** Also by the negative ids in {@link Wait#chainIds}. */
   private final Map<Long, List<Wait>> waitsByOffset = new HashMap<>();
 
   CauseScan(long nextOffset) {
@@ -39,16 +40,15 @@ final class CauseScan {
     wait.scan = this;
     waits.add(wait);
     wait.offsets.forEach(offset -> indexWait(offset, wait));
+    wait.chainIds.forEach(chainId -> indexWait(chainId, wait));
   }
 
   void removeWait(Wait wait) {
     wait.scan = null;
     waits.remove(wait);
     deferredWaits.remove(wait);
-    for (Long offset : wait.offsets) {
-      waitsByOffset.computeIfPresent(
-          offset, (key, list) -> list.remove(wait) && list.isEmpty() ? null : list);
-    }
+    wait.offsets.forEach(offset -> unindexWait(offset, wait));
+    wait.chainIds.forEach(chainId -> unindexWait(chainId, wait));
   }
 
   /** Joins two scans with the same position. */
@@ -75,6 +75,10 @@ final class CauseScan {
       if (wait.request.getSettled()) {
         wait.addConsequence(offset);
         indexWait(offset, wait);
+        long chainId = record.getObligationRecorded().getLineage().getChainId();
+        if (chainId < 0 && wait.chainIds.add(chainId)) {
+          indexWait(chainId, wait);
+        }
         wait.addRecord(offset, record, processors);
         changed.add(wait);
       }
@@ -85,7 +89,12 @@ final class CauseScan {
     waitsByOffset.computeIfAbsent(offset, key -> new ArrayList<>(1)).add(wait);
   }
 
-  /** A wait follows neither a timer nor a received event, whose root is negative. */
+  private void unindexWait(Long offset, Wait wait) {
+    waitsByOffset.computeIfPresent(
+        offset, (key, list) -> list.remove(wait) && list.isEmpty() ? null : list);
+  }
+
+  /** A wait follows no timer. The root of a received event is the id of its chain. */
   private static long getCauseOffset(StreamRecord record) {
     return switch (record.getBodyCase()) {
       case EVENT -> record.hasEmitRootOffset() ? record.getEmitRootOffset() : NO_CAUSE;

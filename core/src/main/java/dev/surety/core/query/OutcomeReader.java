@@ -1,6 +1,7 @@
 package dev.surety.core.query;
 
 import dev.surety.core.leader.LeaderContext;
+import dev.surety.core.retention.DeletedOutcomeBounds;
 import dev.surety.core.retention.OutcomeTrims;
 import dev.surety.core.state.OutcomeLog;
 import dev.surety.core.state.StreamKeys;
@@ -15,6 +16,7 @@ import dev.surety.protocol.ReadOutcomesResponse;
 import dev.surety.protocol.RetentionState;
 import java.time.Instant;
 import java.util.Collections;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** Reads pages of the outcome log. Only an outcome that matches costs a read of its records. */
@@ -50,9 +52,9 @@ final class OutcomeReader {
     RetentionState retention = context.state().getRetention();
     long firstPosition = retention.getFirstOutcomeChunkNumber() * OutcomeLog.CHUNK_SIZE;
     if (request.getPosition() < firstPosition) {
-      if (request.getSinceMs() <= retention.getOutcomeMaxTimeMs()
-          && request.getStartedAtMs() < retention.getOutcomeExpiryMs()) {
-        return createTrimmedError(retention.getOutcomeMaxTimeMs());
+      OptionalLong missedTimeMs = DeletedOutcomeBounds.findMissedTimeMs(retention, request);
+      if (missedTimeMs.isPresent()) {
+        return createTrimmedError(missedTimeMs.getAsLong());
       }
       position = Math.max(position, firstPosition);
     }

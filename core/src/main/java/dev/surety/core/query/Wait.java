@@ -11,7 +11,9 @@ import dev.surety.protocol.WaitRequest;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +36,9 @@ final class Wait {
 
   /** Of the events and, if the request waits for outcomes, of their consequences. Ascending. */
   final List<Long> offsets = new ArrayList<>();
+
+  /** Of the events that those have sent, which can arrive in this stream. See EmitChains. */
+  final Set<Long> chainIds = new HashSet<>();
 
   final List<Long> settledOffsets = new ArrayList<>();
   long openCount;
@@ -80,7 +85,7 @@ final class Wait {
   }
 
   long estimateBytes() {
-    return BASE_BYTES + (long) OFFSET_BYTES * offsets.size();
+    return BASE_BYTES + (long) OFFSET_BYTES * (offsets.size() + chainIds.size());
   }
 
   /** Takes each record of its events and their consequences once, in ascending order. */

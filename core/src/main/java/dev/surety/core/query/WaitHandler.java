@@ -151,6 +151,9 @@ final class WaitHandler implements StreamWaits.Listener {
             .setOverdueTimerCount(head.getOverdueTimerCount());
     if (status == WaitStatus.WAIT_STATUS_TIMED_OUT) {
       response.addAllPendingProcessorIds(waits.listPendingProcessors(wait, head));
+      if (wait.scan != null) {
+        response.setUnreadRecordCount(Math.max(0, head.getNextOffset() - wait.scan.nextOffset));
+      }
     }
     PartitionResponse withoutOutcomes =
         createResponse(response.clone().setOpenObligationCount(wait.openCount + wait.outcomeCount));

@@ -42,8 +42,12 @@ public final class OutcomeTrims {
     TrimSchedule.changeState(
         state,
         next -> {
-          next.setFirstOutcomeChunkNumber(chunk.getNumber() + 1)
-              .setOutcomeMaxTimeMs(chunk.getMaxTimeMs());
+          next.setFirstOutcomeChunkNumber(chunk.getNumber() + 1);
+          if (state.isApplying(Rule.DELETED_OUTCOME_BOUNDS)) {
+            DeletedOutcomeBounds.addChunk(state, next, chunk);
+            return;
+          }
+          next.setOutcomeMaxTimeMs(chunk.getMaxTimeMs());
           for (int index = 0; index < chunk.getStreamsCount(); index++) {
             next.setOutcomeExpiryMs(
                 Math.max(next.getOutcomeExpiryMs(), getExpiryMs(state, chunk, index)));
@@ -57,8 +61,11 @@ public final class OutcomeTrims {
     String stream = chunk.getStreams(index);
     return Math.min(
         state.getHead(new StreamKeys(stream)).getTrim().getTrimmedAtMs(),
-        RetentionPolicy.getExpiryMs(
-            chunk.getBaseTimeMs() + chunk.getTimeDeltasMs(index),
-            RetentionPolicy.selectRule(state.getConfiguration(), stream).getRetentionMs()));
+        Math.max(
+            // The current rule says nothing about the time before it was set.
+            state.getRetention().getRulesChangedAtMs(),
+            RetentionPolicy.getExpiryMs(
+                chunk.getBaseTimeMs() + chunk.getTimeDeltasMs(index),
+                RetentionPolicy.selectRule(state.getConfiguration(), stream).getRetentionMs())));
   }
 }

@@ -36,8 +36,17 @@ public final class TrimApplier {
   }
 
   /** Starts the pass that schedules every stream, if {@code next} has other retention rules. */
-  public static void applyConfiguration(PartitionState state, ClusterConfiguration next) {
-    if (!next.getRetentionRulesList().equals(state.getConfiguration().getRetentionRulesList())) {
+  public static void applyConfiguration(
+      PartitionState state, ClusterConfiguration next, long nowMs) {
+    boolean hasChanged =
+        !next.getRetentionRulesList().equals(state.getConfiguration().getRetentionRulesList());
+    // Rules from an earlier feature version have no date, and may be newer than a feed's cursor.
+    boolean isUndated =
+        next.getRetentionRulesCount() > 0 && state.getRetention().getRulesChangedAtMs() == 0;
+    if ((hasChanged || isUndated) && state.isApplying(Rule.DELETED_OUTCOME_BOUNDS)) {
+      TrimSchedule.changeState(state, retention -> retention.setRulesChangedAtMs(nowMs));
+    }
+    if (hasChanged) {
       TrimSchedule.changeState(
           state,
           retention ->

@@ -9,6 +9,7 @@ import dev.surety.core.state.RetentionPolicy;
 import dev.surety.core.state.StreamKeys;
 import dev.surety.protocol.Checkpoint;
 import dev.surety.protocol.ObligationRecorded;
+import dev.surety.protocol.Rule;
 import dev.surety.protocol.StreamHead;
 import dev.surety.protocol.StreamRecord;
 import dev.surety.protocol.TrimBlocker;
@@ -58,9 +59,20 @@ final class TrimRules {
     if (offset >= processorOffset) {
       return createHold(TrimBlocker.TRIM_BLOCKER_PROCESSOR);
     }
-    return record.hasObligationRecorded()
-        ? findChainHold(offset, record.getObligationRecorded())
-        : null;
+    hold =
+        record.hasObligationRecorded()
+            ? findChainHold(offset, record.getObligationRecorded())
+            : null;
+    if (hold == null
+        || hold.blocker() != TrimBlocker.TRIM_BLOCKER_NONE
+        || !state.isApplying(Rule.RECENT_OUTCOME_BLOCKERS)) {
+      return hold;
+    }
+    // Most outcomes expire just after their obligation, which is then still deleted on time.
+    long dueAtMs = RetentionPolicy.getDueMs(record.getTimeMs(), retentionMs);
+    return hold.dueAtMs() - RetentionPolicy.getIntervalMs(retentionMs) <= dueAtMs
+        ? new Hold(TrimBlocker.TRIM_BLOCKER_NONE, dueAtMs)
+        : new Hold(TrimBlocker.TRIM_BLOCKER_RECENT_OUTCOME, hold.dueAtMs());
   }
 
   /** A decision about a resubmitted copy reads its originals, so they stay as long as it does. */

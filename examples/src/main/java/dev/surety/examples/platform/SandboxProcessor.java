@@ -64,7 +64,9 @@ public final class SandboxProcessor implements Processor {
     } else {
       event
           .outcome()
-          .or(() -> event.finding().filter(SandboxProcessor::resolvesCreation).map(Finding::outcome))
+          .or(
+              () ->
+                  event.finding().filter(SandboxProcessor::resolvesCreation).map(Finding::outcome))
           .filter(outcome -> outcome.obligation().processorId().equals(ID))
           .ifPresent(outcome -> handleOutcome(outcome, event, context));
     }

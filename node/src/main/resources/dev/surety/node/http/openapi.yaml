@@ -258,11 +258,11 @@ components:
       properties:
         stream: {type: string}
         first_offset: {type: integer, description: The earlier records are trimmed}
-        trim_blocker: {enum: [processor, open_obligation, operator_decision, cleanup, null], description: What kept the first record beyond the retention at the last check}
+        trim_blocker: {enum: [processor, open_obligation, operator_decision, cleanup, recent_outcome, null], description: What kept the first record beyond the retention at the last check}
         next_offset: {type: integer}
         open_obligation_count: {type: integer}
         discarded_timer_count: {type: integer, description: Future timers of events that were imported without keep_timers}
-        overdue_timer_count: {type: integer, description: Timers that were due before their import with keep_timers}
+        overdue_timer_count: {type: integer, description: Timers that were due before their import}
         processors:
           type: array
           items:

@@ -35,6 +35,7 @@ class RetentionApiTest extends NodeTestBase {
     api.get("/v1/obligations/" + obligationId).problem(410);
     api.get("/v1/outcomes?prefix=log-&cursor=" + cursor).problem(410);
     api.get("/v1/outcomes?prefix=log-&since=2020-01-01").problem(410);
+    api.get("/v1/outcomes?prefix=log-&since=1970-01-01").problem(410);
     assertThat(api.get("/v1/outcomes?prefix=log-").json().get("outcomes")).isEmpty();
     assertThat(api.append("log-1", "[]").json().get("offsets")).isEmpty();
     assertThat(api.append("log-1", "{\"id\":\"e0\",\"type\":\"effect.applied\"}").json().toString())

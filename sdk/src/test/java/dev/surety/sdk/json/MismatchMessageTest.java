@@ -20,7 +20,9 @@ class MismatchMessageTest {
         catchIllegalArgumentException(() -> DataCodec.decode("data", json, Payout.class))
             .getMessage();
 
-    assertThat(message.lines().toList().getFirst()).contains("iban", "Payout").doesNotContain("4242");
+    assertThat(message.lines().toList().getFirst())
+        .contains("iban", "Payout")
+        .doesNotContain("4242");
     assertThat(message).contains("4242");
   }
 }

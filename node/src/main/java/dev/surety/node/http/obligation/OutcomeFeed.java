@@ -75,7 +75,9 @@ final class OutcomeFeed {
               .setRecoveryCount(recoveryCount)
               .setRecoveryId(metadata.getConfiguration().getRecoveryId())
               .setStartedAtMs(
-                  filter.getSinceMs() == 0 ? api.backend().clock().getTimeRange().latestMs() : 0)
+                  exchange.getParameter("since").isEmpty()
+                      ? api.backend().clock().getTimeRange().latestMs()
+                      : 0)
               .addAllPositions(Collections.nCopies(metadata.getPartitionsCount(), 0L));
       return;
     }

@@ -116,6 +116,11 @@ final class AppendWait {
       sendFailure(
           "unknown",
           "The stream no longer has the records that show what these events have caused");
+    } else if (wait.getUnreadRecordCount() > 0) {
+      sendFailure(
+          "unavailable",
+          "The timeout ended with %d later records of the stream unread. Repeat the append with a longer timeout"
+              .formatted(wait.getUnreadRecordCount()));
     } else if (wait.getOutcomesCount() == wait.getSettledOffsetsCount()) {
       sendResult(wait, wait.getOutcomesList());
     } else {
