@@ -1,15 +1,39 @@
 import dataclasses
 import random
-from datetime import UTC, datetime
+import uuid
+from collections import defaultdict, deque
+from datetime import UTC, datetime, timedelta, timezone
 from decimal import Decimal
-from typing import Annotated, Any
+from enum import StrEnum
+from functools import cached_property
+from pathlib import Path
+from typing import Annotated, Any, Generic, TypeVar
+from zoneinfo import ZoneInfo
 
 import pytest
-from pydantic import BaseModel, ConfigDict, Field, PlainSerializer
+from pydantic import (
+    AnyUrl,
+    BaseModel,
+    ConfigDict,
+    Field,
+    PlainSerializer,
+    RootModel,
+    SecretStr,
+    computed_field,
+    create_model,
+    field_serializer,
+    model_serializer,
+)
+from pydantic.alias_generators import to_camel
+from typing_extensions import TypedDict
 
-from surety import StateKey, format_json, parse_json
+from surety import ProcessorContext, StateKey, format_json, parse_json
+from surety.client import NewEvent
+from surety.client._records import format_event
 
 PRICE = Decimal("1234567890123456.78")
+BERLIN_TIME = datetime(2031, 3, 1, 9, tzinfo=ZoneInfo("Europe/Berlin"))
+T = TypeVar("T")
 
 
 class Line(BaseModel):
@@ -90,7 +114,7 @@ def test_a_decimal_is_written_as_its_type_declares(value_type, value, expected):
         (float, 2**53 + 1),
         (int, 1.5),
         (int, None),
-        (str, "\ud800"),
+        (str, "\ud83d" + "\ude00"),
         (Any, datetime(2030, 1, 1, tzinfo=UTC)),
         (dict, {1: "one"}),
         (Total, TaxedTotal(PRICE, 1)),
@@ -105,3 +129,202 @@ def test_a_value_that_would_not_come_back_equal_is_refused(value_type, value):
 def test_a_payload_without_json_is_refused(value):
     with pytest.raises((ValueError, TypeError)):
         format_json([value])
+
+
+@dataclasses.dataclass
+class Bill:
+    cents: int
+
+    def __post_init__(self):
+        self.is_charged = False
+
+    @cached_property
+    def dollars(self):
+        return self.cents / 100
+
+
+@dataclasses.dataclass(slots=True)
+class Attempt:
+    count: int = dataclasses.field(default=0, compare=False, init=False)
+
+    def __post_init__(self):
+        self.count = 0
+
+
+class Charge(BaseModel, frozen=True):
+    cents: int
+
+
+class DiscountedCharge(Charge):
+    discount_cents: int
+
+
+class Refund(Charge):
+    pass
+
+
+class Box(BaseModel, Generic[T]):
+    item: T
+
+
+class Color(StrEnum):
+    RED = "red"
+
+
+def change_value(value, **attributes):
+    for name, attribute in attributes.items():
+        setattr(value, name, attribute)
+    return value
+
+
+def wrap_value(field_type, value):
+    return create_model("Wrapper", item=field_type)(item=value)
+
+
+@pytest.mark.parametrize(
+    ("value_type", "value"),
+    [
+        (Bill, change_value(Bill(1), is_charged=True)),
+        (list[Attempt], [change_value(Attempt(), count=1)]),
+        (datetime, BERLIN_TIME),
+        (dict[datetime, int], {BERLIN_TIME: 1}),
+        (deque[int], deque([1], maxlen=2)),
+        (dict[str, Any], {"amount": Decimal("10.50")}),
+    ],
+)
+def test_state_is_refused_if_its_copy_differs_in_what_equality_ignores(value_type, value):
+    with pytest.raises(ValueError, match="would not be read back equal"):
+        StateKey("key", value_type).encode_value(value)
+
+
+@pytest.mark.parametrize(
+    ("value_type", "value"),
+    [
+        (Bill, change_value(Bill(1), dollars=0.01)),
+        (datetime, BERLIN_TIME.astimezone(timezone(timedelta(hours=1)))),
+        (datetime, BERLIN_TIME.astimezone(ZoneInfo("UTC"))),
+        (float, 1),
+        (dict[str, int], defaultdict(int, {Color.RED: 1})),
+        (tuple[uuid.UUID, Path, AnyUrl, Color], (uuid.uuid1(), Path("a/b"), AnyUrl("http://a/b"), Color.RED)),
+        (set[Charge], {Charge(cents=1), Charge(cents=2)}),
+        (Box[int], Box(item=1)),
+        (RootModel[list[Decimal]], RootModel[list[Decimal]]([PRICE])),
+        (dict[timedelta, timedelta], {timedelta(days=-800): timedelta(days=365)}),
+        (str, "\ud83d"),
+        (bytes, b"not Base64"),
+    ],
+)
+def test_state_is_read_back_equal(value_type, value):
+    key = StateKey("key", value_type)
+    assert key.decode_value(key.encode_value(value)) == value
+    assert b"Y" not in key.encode_value(value)
+
+
+def emit_data(data):
+    ProcessorContext({}, [], 0, "all").emit_event("type", data)
+
+
+def send_data(data):
+    ProcessorContext({}, [], 0, "all").send_event("stream", "type", data)
+
+
+def set_timer_data(data):
+    ProcessorContext({}, ["timer"], 0, "all").set_timer("timer", BERLIN_TIME, data)
+
+
+def append_data(data):
+    return format_event(NewEvent(id="1", type="type", data=data))
+
+
+@pytest.mark.parametrize("write_data", [emit_data, send_data, set_timer_data, append_data])
+@pytest.mark.parametrize(
+    "data",
+    [
+        wrap_value(Charge, DiscountedCharge(cents=2, discount_cents=1)),
+        {"orders": [wrap_value(list[Charge], [DiscountedCharge(cents=2, discount_cents=1)])]},
+        wrap_value(Any, wrap_value(Charge, DiscountedCharge(cents=2, discount_cents=1))),
+        wrap_value(Charge | Refund, Refund(cents=1)),
+        wrap_value(SecretStr, "secret"),
+        wrap_value(datetime, BERLIN_TIME),
+        change_value(Bill(1), is_charged=True),
+    ],
+)
+def test_data_that_would_not_come_back_equal_is_refused(write_data, data):
+    with pytest.raises(ValueError, match="data: would not be read back equal"):
+        write_data(data)
+
+
+class Camel(BaseModel):
+    model_config = ConfigDict(alias_generator=to_camel, validate_by_name=True, extra="forbid")
+    taxed_total: TaxedTotal
+    internal_note: str = Field("", exclude=True)
+    short_name: str = Field(serialization_alias="name")
+
+    @computed_field
+    def double_amount(self) -> Decimal:
+        return 2 * self.taxed_total.amount
+
+
+class Flat(BaseModel):
+    cents: int
+
+    @model_serializer
+    def format_model(self):
+        return {"amount": Decimal(self.cents) / 100}
+
+
+@pytest.mark.parametrize(
+    ("data", "expected"),
+    [
+        ({"at": BERLIN_TIME, "term": timedelta(days=366)}, '{"at":"2031-03-01T09:00:00+01:00","term":"P366D"}'),
+        (wrap_value(Any, [Charge(cents=1), Decimal("1.50"), {1: 2}]), '{"item":[{"cents":1},1.50,{"1":2}]}'),
+        (wrap_value(dict[str, Any], {"at": datetime(2030, 1, 1)}), '{"item":{"at":"2030-01-01T00:00:00"}}'),
+        (
+            Camel(taxed_total=TaxedTotal(Decimal("1.5"), 1), internal_note="a", short_name="b"),
+            '{"taxedTotal":{"amount":1.5,"tax":1},"name":"b","doubleAmount":3.0}',
+        ),
+        (Flat(cents=150), '{"amount":1.5}'),
+        (wrap_value(set[Charge], {Charge(cents=2), Charge(cents=1)}), '{"item":[{"cents":1},{"cents":2}]}'),
+        ({"tags": set("hgfedcba"), "list": ["b", "a"]}, '{"tags":["a","b","c","d","e","f","g","h"],"list":["b","a"]}'),
+    ],
+)
+def test_data_is_written_as_its_classes_declare_and_with_sorted_sets(data, expected):
+    assert append_data(data).decode() == f'{{"id":"1","type":"type","data":{expected}}}'
+
+
+TextAmount = Annotated[Decimal, PlainSerializer(str, when_used="json")]
+
+
+class Fees(TypedDict):
+    text: TextAmount
+    number: Decimal
+
+
+class Payment(BaseModel):
+    amount: Decimal
+    total: Total
+    fees: Fees
+
+    @field_serializer("amount", when_used="json")
+    def format_amount(self, amount):
+        return f"{amount:.2f}"
+
+
+def test_a_json_serializer_decides_only_for_its_own_decimal():
+    amount = Decimal("10.00")
+    payment = Payment(amount=amount, total=Total(amount), fees={"text": amount, "number": amount})
+    expected = b'{"amount":"10.00","total":{"amount":10.00},"fees":{"text":"10.00","number":10.00}}'
+    assert format_json(payment) == StateKey("key", Payment).encode_value(payment) == expected
+    assert StateKey("key", list[TextAmount]).encode_value([amount]) == b'["10.00"]'
+
+
+def test_an_unpaired_surrogate_in_another_field_is_ignored():
+    assert decode_value(Charge, r'{"cents":1,"preview":"\ud83d"}') == Charge(cents=1)
+
+
+@pytest.mark.parametrize(("encoding", "expected"), [("utf8", b"YWJj"), ("base64", b"abc")])
+def test_bytes_are_read_in_the_encoding_that_their_model_declares(encoding, expected):
+    wallet_type = create_model("Wallet", __config__=ConfigDict(val_json_bytes=encoding), address=bytes)
+    assert decode_value(wallet_type, '{"address":"YWJj"}').address == expected
+    with pytest.raises(ValueError, match="val_json_bytes"):
+        decode_value(create_model("Wallet", address=bytes), '{"address":"YWJj"}')

@@ -1,7 +1,8 @@
 import dataclasses
 
 import pytest
-from pydantic import AliasChoices, BaseModel, Field
+from pydantic import AliasChoices, BaseModel, ConfigDict, Field, model_validator
+from typing_extensions import TypedDict
 
 from surety import MigrationContext, StateKey, format_json, parse_json
 from surety._host.state_cache import apply_changes
@@ -126,3 +127,46 @@ def test_a_renamed_field_is_declared_as_removed():
     key = StateKey("total", Total, removed_fields=["sum"])
     state = run_handler({"total": {"sum": 1}}, lambda it: it.set(key, Total(total=it.get(key).total + 1)))
     assert state == {"total": {"total": 2}}
+
+
+class Aliased(BaseModel):
+    model_config = ConfigDict(validate_by_name=True)
+    total: int = Field(validation_alias="sum")
+
+
+class Converted(BaseModel):
+    total: int
+
+    @model_validator(mode="before")
+    @classmethod
+    def convert_sum(cls, fields):
+        return {"total": fields["sum"]} | fields if "sum" in fields else fields
+
+
+@pytest.mark.parametrize("value_type", [Aliased, Total])
+@pytest.mark.parametrize("stored", [{"sum": 100, "x": 1}, {"sum": 100, "total": 0, "x": 1}])
+def test_an_alias_is_no_unknown_field(value_type, stored):
+    key = StateKey("total", value_type, stable_identity=True)
+    assert run_handler({"total": stored}, lambda it: it.set(key, value_type(total=5))) == {
+        "total": {"total": 5, "x": 1}
+    }
+
+
+def test_a_field_that_a_validator_renames_is_not_kept():
+    key = StateKey("total", Converted, stable_identity=True)
+    with pytest.raises(ValueError, match=r'field "sum".*a validator reads it'):
+        run_handler({"total": {"x": 1, "sum": 100, "y": 2}}, lambda it: it.set(key, Converted(total=0)))
+
+
+def test_a_mutated_element_of_a_stable_list_keeps_its_own_fields_at_another_index():
+    def remove_head(order):
+        del order.items[0]
+        return increment_counts(order)
+
+    assert update_order(remove_head, stable_identity=["lines"])["lines"] == [SECOND | {"count": 3}]
+
+
+def test_a_typed_dict_has_fields():
+    key = StateKey("line", TypedDict("Line", {"sku": str}))
+    with pytest.raises(ValueError, match='field "count"'):
+        run_handler({"line": FIRST}, lambda it: it.set(key, {"sku": "b"}))

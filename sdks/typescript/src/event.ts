@@ -1,4 +1,5 @@
 import type { z } from 'zod';
+import { decodeJson } from './decoding.ts';
 import { decodeText, formatJson, parseJson } from './json.ts';
 import {
   FINDING_EVENT_TYPE,
@@ -11,7 +12,6 @@ import {
   TIMER_EVENT_TYPE,
   type Timer,
 } from './outcome.ts';
-import { requireValid } from './validation.ts';
 
 type EventFields = Pick<
   Event,
@@ -65,7 +65,7 @@ export class Event {
 
   /** Returns the data as `schema` reads it, or throws an error that names each invalid field. */
   parseData<T>(schema: z.ZodType<T>): T {
-    return requireValid(schema.safeParse(this.data), 'data');
+    return decodeJson(schema, this.data, 'data');
   }
 
   /** The stream whose processor has sent this event with `sendEvent`. */

@@ -1,5 +1,5 @@
 const NAME = String.raw`(?:[^.[\]*\\]|\\.)+`;
-const SEGMENT = new RegExp(String.raw`(\*\*?|${NAME}|(?=\[))(?:\[\*?\])*(?:\[(${NAME})\]$)?(?:$|\.(?=.))`, 'sy');
+const SEGMENT = new RegExp(String.raw`(\*\*?|${NAME}|(?=\[))((?:\[\*?\])*)(?:\[(${NAME})\]$)?(?:$|\.(?=.))`, 'sy');
 
 /** A declared path in a state value, in the syntax that all SDKs share. Arrays add no segment. */
 export class FieldPath {
@@ -8,6 +8,8 @@ export class FieldPath {
   readonly segments: string[] = [];
   /** The name in a final `[FIELD]`. */
   readonly identityField: string | undefined;
+  /** The indexes in `segments` of those that `[]` follows. -1 is the value itself. */
+  readonly #arrayIndexes = new Set<number>();
 
   constructor(text: string) {
     this.text = text;
@@ -17,8 +19,14 @@ export class FieldPath {
         throw new TypeError(`path: expected JSON names between dots, such as "items[].product", actual "${text}"`);
       }
       if (match[1]) this.segments.push(match[1]);
-      if (match[2]) this.identityField = unescapeName(match[2]);
+      if (match[2]) this.#arrayIndexes.add(this.segments.length - 1);
+      if (match[3]) this.identityField = unescapeName(match[3]);
     }
+  }
+
+  /** Whether `[]` follows the segment that is `stepCount` before the last. */
+  namesElements(stepCount: number): boolean {
+    return this.#arrayIndexes.has(this.segments.length - 1 - stepCount);
   }
 
   /** Whether this path selects the member that `names` lead to from the value. */

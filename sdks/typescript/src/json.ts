@@ -136,10 +136,22 @@ function formatValue(value: unknown, path: string, depth: number): string {
   if (type === 'Date' && Number.isNaN(Number(value))) throw new TypeError(`${path}: is an invalid Date`);
   if (typeof object?.toJSON === 'function') return formatValue(object.toJSON(), path, depth + 1);
   if (type !== 'Object') throw new TypeError(`${path}: expected a JSON value, actual a value of type ${type}`);
+  if (hidesFields(Object.getPrototypeOf(object))) {
+    throw new TypeError(`${path}: its class has private fields and getters, which are not written. Give it a toJSON`);
+  }
   const members = Object.entries(object)
     .filter(([, member]) => member !== undefined)
     .map(([name, member]) => `${JSON.stringify(name)}:${formatValue(member, `${path}.${name}`, depth + 1)}`);
   return `{${members.join()}}`;
+}
+
+/** Only the source of a class shows that it has private fields. */
+function hidesFields(prototype: object | null): boolean {
+  if (prototype === null || Object.getPrototypeOf(prototype) === null) return false;
+  const hasGetter = Object.values(Object.getOwnPropertyDescriptors(prototype)).some((descriptor) => descriptor.get);
+  return (
+    (hasGetter && String(prototype.constructor).includes('this.#')) || hidesFields(Object.getPrototypeOf(prototype))
+  );
 }
 
 /** Decodes UTF-8 without copying `bytes` first. */

@@ -1,5 +1,6 @@
 import { isDeepStrictEqual } from 'node:util';
 import type { z } from 'zod';
+import { decodeJson } from './decoding.ts';
 import { FieldPath } from './field-path.ts';
 import { formatJson, isPlainCopy, isPlainObject, normalizeNumber, parseJson } from './json.ts';
 import { rejectUnknownProperties, requireName, requireValid } from './validation.ts';
@@ -9,8 +10,9 @@ export interface StateKeyOptions {
   /** The schema no longer has these fields, such as `fee` or `items[].note`. They are dropped. */
   removedFields?: readonly string[];
   /**
-   * These objects keep their unknown fields. `true` or `''` is the whole value, `address` a nested object, and
-   * `[number]` or `items[sku]` an object that this field identifies.
+   * These objects keep their unknown fields. `true` or `''` is the whole value, `address` a nested object,
+   * `[number]` or `items[sku]` an object that this field identifies, and `items[]` the element at each index of a list
+   * that is only edited in place and appended to.
    */
   stableIdentity?: true | readonly string[];
 }
@@ -44,7 +46,7 @@ export class StateKey<T> {
 
   /** Validates a parsed JSON value. */
   decodeValue(json: unknown): T {
-    return requireValid(this.schema.safeParse(json), `state "${this.name}"`);
+    return decodeJson(this.schema, json, `state "${this.name}"`, (value) => this.formatValue(value));
   }
 
   /** Returns JSON text that decodes to a value equal to `value`, or throws. */

@@ -84,3 +84,47 @@ test('a state value that would not come back equal is refused', () => {
   assert.throws(() => defineStateKey('a', decimal).formatValue('1,5'), /expected a JSON number/);
   assert.throws(() => defineStateKey('a', z.int()).forId('\ud800'), /unpaired surrogate/);
 });
+
+test('no two results share a part of a default, and each keeps its classes and constants', () => {
+  const plans = { pro: { cents: 100 } };
+  const Pending = z.object({ invoices: z.array(z.string()) });
+  const Plan = z.codec(z.literal('pro'), z.any(), { decode: (name) => plans[name], encode: () => 'pro' as const });
+  const Account = z.object({
+    plan: Plan,
+    first: Pending.default({ invoices: [] }).readonly(),
+    second: z.lazy(() => z.array(z.object({ pending: Pending.catch({ invoices: [] }) }))),
+    since: z.coerce.date().default(new Date(5)),
+    url: z.codec(z.string(), z.instanceof(URL), { decode: (text) => new URL(text), encode: String }),
+  });
+  const key = defineStateKey('account', Account);
+  for (let count = 0; count < 2; count++) {
+    const account = key.decodeValue({ plan: 'pro', second: [{ pending: 1 }, { pending: 2 }], url: 'http://a/' });
+    for (const { invoices } of [account.first, ...account.second.map((item) => item.pending)]) {
+      assert.equal(invoices.push('invoice'), 1);
+    }
+    assert.equal(account.since.setTime(account.since.getTime() + 1), 6);
+    assert.equal(account.plan, plans.pro);
+    assert.equal(account.url.host, 'a');
+  }
+});
+
+test('a date is read only from what it holds exactly', () => {
+  const key = defineStateKey('a', z.object({ at: z.coerce.date().optional(), text: z.string().optional() }));
+  assert.throws(() => key.decodeValue({ at: null }), /null would be read as the Date 1970/);
+  assert.throws(() => key.decodeValue({ at: '2030-01-01' }), /cannot hold "2030-01-01"/);
+  const text = '2030-01-01T00:00:00.123456Z';
+  assert.deepEqual(key.decodeValue({ at: '2030-01-01T00:00:00.123000Z', text }), { at: new Date(text), text });
+  const encode = (date: Date) => date.toJSON().slice(0, 10);
+  const Day = z.codec(z.iso.date(), z.date(), { decode: (day) => new Date(day), encode });
+  assert.deepEqual(defineStateKey('a', Day).decodeValue('2030-01-01'), new Date('2030-01-01'));
+});
+
+test('an instance whose getters show private fields is refused', () => {
+  class Money {
+    readonly #cents = 5;
+    get cents() {
+      return this.#cents;
+    }
+  }
+  assert.throws(() => formatJson({ price: new Money() }, 'data'), /data\.price: its class has private fields/);
+});

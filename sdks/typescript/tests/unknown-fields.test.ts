@@ -150,3 +150,35 @@ test('a schema that shows every field stores what is set', () => {
     { line: { sku: 'z' } },
   );
 });
+
+test('a field that the schema renames is not kept, whichever name it prefers', () => {
+  type Stored = { sum?: number; total?: number };
+  for (const rename of [(it: Stored) => it.sum ?? it.total, (it: Stored) => it.total ?? it.sum]) {
+    const Total = z.preprocess((json: Stored) => ({ total: rename(json) }), z.object({ total: z.int() }));
+    const key = defineStateKey('total', Total, { stableIdentity: true });
+    const stored = { total: { x: 1, sum: 100, y: 2 } };
+    assert.throws(() => runHandler(stored, (context) => context.set(key, { total: 0 })), /field "sum".*stale/);
+  }
+});
+
+test('a mutated element of a stable list keeps its own fields at another index', () => {
+  const removeHead = (order: Order) => {
+    order.lines.shift();
+    for (const line of order.lines) line.count++;
+    return order;
+  };
+  assert.deepEqual(updateOrder({ stableIdentity: ['lines'] }, removeHead), {
+    number: 7,
+    lines: [{ ...SECOND, count: 3 }],
+  });
+});
+
+test('the objects in a Map keep their fields', () => {
+  const Lines = z.codec(z.record(z.string(), Line), z.custom<Map<string, z.infer<typeof Line>>>(), {
+    decode: (record) => new Map(Object.entries(record)),
+    encode: (map) => Object.fromEntries(map),
+  });
+  const key = defineStateKey('lines', Lines);
+  const removeFirst = (context: ProcessorState) => context.set(key, new Map([...(context.get(key) ?? [])].slice(1)));
+  assert.deepEqual(runHandler({ lines: { a: FIRST, b: SECOND } }, removeFirst), { lines: { b: SECOND } });
+});

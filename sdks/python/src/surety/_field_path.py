@@ -4,7 +4,7 @@ import re
 from collections.abc import Sequence
 
 _NAME = r"(?:[^.\[\]*\\]|\\.)+"
-_SEGMENT = re.compile(rf"(\*\*?|{_NAME}|(?=\[))(?:\[\*?\])*(?:\[({_NAME})\]\Z)?(?:\Z|\.(?=.))", re.DOTALL)
+_SEGMENT = re.compile(rf"(\*\*?|{_NAME}|(?=\[))((?:\[\*?\])*)(?:\[({_NAME})\]\Z)?(?:\Z|\.(?=.))", re.DOTALL)
 
 
 class FieldPath:
@@ -16,6 +16,8 @@ class FieldPath:
         self.segments: list[str] = []
         # The name in a final [FIELD].
         self.identity_field: str | None = None
+        # The indexes in `segments` of those that `[]` follows. -1 is the value itself.
+        self._array_indexes: set[int] = set()
         position = 0
         while position < len(text):
             match = _SEGMENT.match(text, position)
@@ -24,8 +26,14 @@ class FieldPath:
             if match[1]:
                 self.segments.append(match[1])
             if match[2]:
-                self.identity_field = _unescape_name(match[2])
+                self._array_indexes.add(len(self.segments) - 1)
+            if match[3]:
+                self.identity_field = _unescape_name(match[3])
             position = match.end()
+
+    def names_elements(self, step_count: int) -> bool:
+        """Whether `[]` follows the segment that is `step_count` before the last."""
+        return len(self.segments) - 1 - step_count in self._array_indexes
 
     def matches_names(self, names: Sequence[str], segment_index: int = 0) -> bool:
         """Whether this path selects the member that `names` lead to from the value."""

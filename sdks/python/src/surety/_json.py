@@ -5,17 +5,38 @@ import math
 import os
 import re
 from collections import deque
-from collections.abc import Iterator
-from decimal import Decimal
+from collections.abc import Iterator, Mapping
+from dataclasses import dataclass
+from datetime import datetime, time, timedelta
+from decimal import Decimal, InvalidOperation
 from functools import cached_property, lru_cache
 from typing import Any
 
-from pydantic import TypeAdapter
+from pydantic import Secret, SecretBytes, SecretStr, TypeAdapter
+
+from surety._comparison import Comparison, DifferenceError
+from surety._schemas import (
+    WHOLE_VALUE,
+    Schema,
+    Serializers,
+    find_serializers,
+    get_class_format,
+    is_class_instance,
+    list_schemas,
+    pair_members,
+    unwrap_root,
+)
 
 _MAX_EXACT_INTEGER = 2**53
 _NUMBER_SHAPES = bytes.maketrans(b"123456789.E]} \t\r\n", b"0000000000e,,,,,,")
 _LONG_EXPONENT = re.compile(b"e00+,")
+_SURROGATE_ESCAPE = re.compile(rb"\\u[dD][89a-fA-F]")
+_LONG_FRACTION = re.compile(rb"\.\d{6}0*[1-9]")
+_STRING_WITH_LONG_FRACTION = re.compile(rb'"([-+:.,0-9A-Za-z ]*\.\d{6}0*[1-9][-+:0-9A-Za-z]*)"')
+_BASE64 = re.compile(rb"(?:[A-Za-z0-9+/]{4})*[A-Za-z0-9+/]{2}(?:[A-Za-z0-9+/][A-Za-z0-9+/=]|==)")
+_YEARS = re.compile(r"(?<=P)(\d+)Y(?:(\d+)D)?")
 _SEQUENCE_TYPES = (list, tuple, set, frozenset, deque)
+_PLAIN_TYPES = (str, int, bool, type(None))
 # The encoder cannot write raw text, so a Decimal passes through it as a string with this prefix.
 _DECIMAL_MARKER = os.urandom(16).hex()
 _MARKED_DECIMAL = re.compile(f'"{_DECIMAL_MARKER}([^"]*)"')
@@ -27,10 +48,22 @@ def parse_json(text: str | bytes) -> Any:
     return _DECODER.decode(text if isinstance(text, str) else text.decode())
 
 
+def parse_envelope(text: bytes) -> Any:
+    """Like `parse_json`, but keeps a number that no Decimal holds for `format_json`, as it can be another's data."""
+    return _ENVELOPE_DECODER.decode(text.decode())
+
+
 def format_json(value: object) -> bytes:
     """Writes JSON values and whatever pydantic serializes. A Decimal is a number. NaN and infinities raise."""
-    text = _ENCODER.encode(value)
-    return (_MARKED_DECIMAL.sub(r"\1", text) if _DECIMAL_MARKER in text else text).encode()
+    return _encode_text(_ENCODER, value)
+
+
+def format_data(value: object) -> bytes:
+    """Like `format_json`, but raises ValueError if a model or a dataclass in `value` would not be read back equal."""
+    try:
+        return _encode_text(_DATA_ENCODER, value)
+    except DifferenceError as error:
+        raise ValueError(f"data: would not be read back equal: {error}") from None
 
 
 class Codec:
@@ -40,36 +73,76 @@ class Codec:
         self._adapter: TypeAdapter[Any] = TypeAdapter(value_type)
 
     @cached_property
-    def _has_decimal_fields(self) -> bool:
+    def _schemas(self) -> list[Schema]:
         self._adapter.rebuild()  # It resolves forward references.
-        return _may_have_decimals(self._adapter.core_schema)
+        return list(list_schemas(self._adapter.core_schema))
+
+    @cached_property
+    def schema_types(self) -> set[str]:
+        """The kinds of core schema that occur in the type, such as "decimal"."""
+        return {it["type"] for it in self._schemas}
+
+    @cached_property
+    def _has_decimal_fields(self) -> bool:
+        return any(map(_may_be_decimal, self._schemas))
+
+    @cached_property
+    def _serializers(self) -> Serializers:
+        return find_serializers(self._schemas[0])
 
     def decode_value(self, text: bytes) -> Any:
-        """Raises ValueError if `text` does not match the type, or if the type would round one of its numbers."""
-        if not _may_have_long_numbers(text):
+        """Raises ValueError if `text` does not match the type, or if the type would change a number, time or bytes."""
+        value = self._decode_numbers(text) if _may_have_long_numbers(text) else self._validate_text(text)
+        if _LONG_FRACTION.search(text):
+            _require_exact_times(text, value)
+        if "bytes" in self.schema_types:
+            _require_unambiguous_bytes(text, value)
+        return value
+
+    def encode_value(self, value: object) -> bytes:
+        """Writes a set in the order of its iteration."""
+        if not self._has_decimal_fields and "timedelta" not in self.schema_types:
+            try:
+                return self._adapter.dump_json(value, by_alias=True, round_trip=True, warnings="error")
+            except ValueError:
+                pass  # It cannot write an unpaired surrogate. Any other error repeats.
+        return format_json(self.convert_value(value, _Correction(round_trip=True)))
+
+    def convert_value(self, value: object, correction: "_Correction") -> Any:
+        """Returns what pydantic writes as JSON, after `correction`."""
+        converted = self.dump_value(value, "json", correction.round_trip)
+        if self._serializers.other_names and not is_class_instance(value):
+            value = self.dump_value(value, "python", correction.round_trip)
+        return correction.correct_member(WHOLE_VALUE, value, converted, self._serializers)
+
+    def dump_value(self, value: object, mode: Any, round_trip: bool) -> Any:
+        try:
+            return self._adapter.dump_python(value, mode=mode, by_alias=True, round_trip=round_trip, warnings="error")
+        except TypeError:
+            if mode == "json":
+                raise
+            return value  # A set of models would become one of dicts.
+
+    def _validate_text(self, text: bytes) -> Any:
+        try:
             return self._adapter.validate_json(text)
+        except ValueError as error:
+            # pydantic's parser refuses an unpaired surrogate, also in a field that the type lacks.
+            if "json_invalid" not in str(error) or not _SURROGATE_ESCAPE.search(text):
+                raise
+        return self._adapter.validate_python(parse_json(text))
+
+    def _decode_numbers(self, text: bytes) -> Any:
         numbers = _NumberRecorder()
         parsed = json.loads(text, parse_float=numbers.parse_float, parse_int=numbers.parse_integer)
         if numbers.has_long_decimals and self._has_decimal_fields:
             value = self._adapter.validate_python(parsed)
         else:
-            value = self._adapter.validate_json(text)
-        if numbers.roundings:
-            for number in _list_numbers(self._adapter.dump_python(value, warnings=False)):
-                if original := numbers.roundings.get((type(number), number)):
-                    raise ValueError(f"{original} would be rounded to {number!r}. Declare its field as Decimal")
+            value = self._validate_text(text)
+        for number, _ in _list_leaves(value) if numbers.roundings else ():
+            if isinstance(number, int | float) and (original := numbers.roundings.get((type(number), number))):
+                raise ValueError(f"{original} would be rounded to {number!r}. Declare its field as Decimal")
         return value
-
-    def encode_value(self, value: object) -> bytes:
-        if self._has_decimal_fields:
-            return format_json(self.convert_value(value, round_trip=True))
-        return self._adapter.dump_json(value, by_alias=True, round_trip=True, warnings="error")
-
-    def convert_value(self, value: object, round_trip: bool) -> Any:
-        """Returns what pydantic writes as JSON, but with each Decimal as itself."""
-        options: dict[str, Any] = {"by_alias": True, "round_trip": round_trip, "warnings": "error"}
-        converted = self._adapter.dump_python(value, mode="json", **options)
-        return _restore_numbers(self._adapter.dump_python(value, **options), converted)
 
 
 _get_cached_codec = lru_cache(maxsize=1024)(Codec)
@@ -81,6 +154,74 @@ def get_codec(value_type: Any) -> Codec:
     except TypeError:
         return Codec(value_type)
     return _get_cached_codec(value_type)
+
+
+@dataclass(frozen=True)
+class _Correction:
+    """Corrects pydantic's JSON: a Decimal is itself, and a duration has no years, which have no fixed length."""
+
+    round_trip: bool = False
+    # Their order depends on the process's hash seed.
+    sorts_sets: bool = False
+    requires_every_field: bool = False
+
+    def correct_member(self, name: str, value: object, converted: Any, serializers: Serializers) -> Any:
+        return converted if name in serializers.json_only_names else self._correct_value(value, converted, serializers)
+
+    def _correct_value(self, value: Any, converted: Any, serializers: Serializers) -> Any:
+        if type(value) in _PLAIN_TYPES:
+            return converted
+        if isinstance(value, Decimal) and converted == str(value):
+            return value
+        if isinstance(value, float) and not math.isfinite(value):
+            return value  # pydantic writes null, and the encoder refuses this.
+        if isinstance(value, timedelta) and isinstance(converted, str):
+            return _remove_years(converted)
+        if (
+            isinstance(value, Secret | SecretStr | SecretBytes)
+            and self.requires_every_field
+            and converted == str(value)
+        ):
+            raise DifferenceError("a secret is written as asterisks. Pass the result of get_secret_value")
+        if is_class_instance(value):
+            return self._correct_instance(value, converted)
+        if isinstance(value, Mapping) and isinstance(converted, dict):
+            members = pair_members(value, converted)
+            corrected = {
+                name: self.correct_member(name, members.get(name), it, serializers) for name, it in converted.items()
+            }
+            has_durations = isinstance(next(iter(value), None), timedelta)
+            return {_remove_years(name): it for name, it in corrected.items()} if has_durations else corrected
+        if isinstance(value, _SEQUENCE_TYPES) and isinstance(converted, list) and len(value) == len(converted):
+            items = [self._correct_value(*pair, serializers) for pair in zip(value, converted, strict=True)]
+            return sorted(items, key=format_json) if self.sorts_sets and isinstance(value, set | frozenset) else items
+        return converted
+
+    def _correct_instance(self, value: Any, converted: Any) -> Any:
+        serializers = get_class_format(type(value)).serializers
+        root = unwrap_root(value)
+        if WHOLE_VALUE in serializers.json_only_names:
+            return converted
+        if WHOLE_VALUE in serializers.other_names:
+            dumped = get_codec(Any).dump_value(value, "python", self.round_trip)
+            return converted if dumped is value else self._correct_value(dumped, converted, serializers)
+        if root is not value or not isinstance(converted, dict):
+            return converted if root is value else self._correct_value(root, converted, serializers)
+        members = dict(pair_members(value, converted))
+        if self.requires_every_field:
+            _require_every_field(value, members.keys() - converted.keys())
+        # A serializer or a computed field can return a Decimal too.
+        if serializers.other_names or converted.keys() - members.keys():
+            dumped = get_codec(Any).dump_value(value, "python", self.round_trip)
+            for name, member in dumped.items() if isinstance(dumped, dict) else ():
+                if name not in members or name in serializers.other_names:
+                    members[name] = member
+        return {name: self.correct_member(name, members.get(name), it, serializers) for name, it in converted.items()}
+
+
+@dataclass(frozen=True)
+class _RawNumber:
+    text: str
 
 
 class _NumberRecorder:
@@ -110,7 +251,17 @@ class _NumberRecorder:
 def _parse_float(text: str) -> float | Decimal:
     number = float(text)
     shortest = repr(number)
-    return number if shortest == text or Decimal(shortest) == Decimal(text) else Decimal(text)
+    try:
+        return number if shortest == text or Decimal(shortest) == Decimal(text) else Decimal(text)
+    except InvalidOperation:
+        raise ValueError(f"expected a number that a Decimal holds, actual {text}") from None
+
+
+def _parse_envelope_float(text: str) -> object:
+    try:
+        return _parse_float(text)
+    except ValueError:
+        return _RawNumber(text)
 
 
 def _refuse_constant(name: str) -> None:
@@ -123,53 +274,107 @@ def _may_have_long_numbers(text: bytes) -> bool:
     return b"0000000000000000" in shapes or b"0000000e0," in shapes or bool(_LONG_EXPONENT.search(shapes))
 
 
-def _list_numbers(value: object) -> Iterator[float]:
-    if isinstance(value, int | float):
-        yield value
-    elif isinstance(value, (dict, *_SEQUENCE_TYPES)):
-        for item in value.values() if isinstance(value, dict) else value:
-            yield from _list_numbers(item)
+def _list_leaves(value: Any, owner: object = None) -> Iterator[tuple[Any, object]]:
+    """Yields the scalars and keys in a decoded value, each with the model or the dataclass that has it."""
+    if is_class_instance(value):
+        root = unwrap_root(value)
+        yield from _list_leaves(list(pair_members(value, {}).values()) if root is value else root, value)
+    elif isinstance(value, (Mapping, *_SEQUENCE_TYPES)):
+        for item in value.items() if isinstance(value, Mapping) else value:
+            yield from _list_leaves(item, owner)
+    else:
+        yield value, owner
 
 
-def _may_have_decimals(schema: object) -> bool:
-    if isinstance(schema, list | tuple):
-        return any(map(_may_have_decimals, schema))
-    if not isinstance(schema, dict):
-        return False
-    schema_type = schema.get("type")
-    is_untyped_container = schema_type in ("list", "set", "frozenset", "dict") and not (
+def _require_exact_times(text: bytes, value: object) -> None:
+    """pydantic drops the digits of a time or a duration that follow its microseconds."""
+    leaves = [leaf for leaf, _ in _list_leaves(value)]
+    texts = {leaf for leaf in leaves if isinstance(leaf, str)}
+    for time_type in (datetime, time, timedelta):
+        times = {leaf for leaf in leaves if isinstance(leaf, time_type)}
+        for match in _STRING_WITH_LONG_FRACTION.finditer(text) if times else ():
+            try:
+                decoded = get_codec(time_type)._validate_text(match[0])
+            except ValueError:
+                continue
+            if decoded in times and match[1].decode() not in texts:
+                raise ValueError(f"{match[0].decode()} would be rounded to microseconds. Declare its field as str")
+
+
+def _require_unambiguous_bytes(text: bytes, value: object) -> None:
+    """Java writes bytes as Base64, and pydantic as UTF-8 unless it is told otherwise."""
+    for leaf, owner in _list_leaves(value):
+        if not isinstance(leaf, bytes) or (owner is not None and get_class_format(type(owner)).declares_bytes_encoding):
+            continue
+        if _BASE64.fullmatch(leaf) and b'"%b"' % leaf in text.replace(b"\\/", b"/"):
+            raise ValueError(
+                'a bytes field holds text that can be Base64 or UTF-8. Declare val_json_bytes="utf8" in its model if '
+                "Python has written it, or else declare the field as Base64Bytes"
+            )
+
+
+def _require_every_field(value: object, missing_names: set[str]) -> None:
+    class_format = get_class_format(type(value))
+    for attribute, name in class_format.json_names.items():
+        if name in missing_names and attribute not in class_format.omitted_attributes:
+            raise DifferenceError(
+                f"{type(value).__name__}.{attribute}: is not written. Declare the exact class in the field that has it"
+            )
+
+
+def _may_be_decimal(schema: Schema) -> bool:
+    is_untyped_container = schema["type"] in ("list", "set", "frozenset", "dict") and not (
         schema.get("items_schema") or schema.get("values_schema")
     )
-    has_extras = "allow" in (schema.get("extra_behavior"), schema.get("extra_fields_behavior"))
-    return (
-        schema_type in _OPEN_SCHEMA_TYPES
-        or is_untyped_container
-        or has_extras
-        or any(map(_may_have_decimals, schema.values()))
-    )
+    behaviors = (schema.get("extra_behavior"), schema.get("config", {}).get("extra_fields_behavior"))
+    return schema["type"] in _OPEN_SCHEMA_TYPES or is_untyped_container or "allow" in behaviors
 
 
-def _restore_numbers(original: object, converted: Any) -> Any:
-    if isinstance(original, Decimal) and converted == str(original):
-        return original
-    if isinstance(original, float) and not math.isfinite(original):
-        return original  # pydantic writes null, and the encoder refuses this.
-    if isinstance(original, dict) and isinstance(converted, dict) and len(original) == len(converted):
-        return dict(zip(converted, map(_restore_numbers, original.values(), converted.values()), strict=True))
-    if isinstance(original, _SEQUENCE_TYPES) and isinstance(converted, list) and len(original) == len(converted):
-        return list(map(_restore_numbers, original, converted))
-    return converted
+def _remove_years(duration: str) -> str:
+    return _YEARS.sub(lambda match: f"{int(match[1]) * 365 + int(match[2] or 0)}D", duration)
 
 
-def _convert_object(value: object) -> object:
+def _encode_text(encoder: json.JSONEncoder, value: object) -> bytes:
+    text = encoder.encode(value)
+    if _DECIMAL_MARKER in text:
+        text = _MARKED_DECIMAL.sub(r"\1", text)
+    # UTF-8 has no unpaired surrogate, and Python's escape for one is also JSON's.
+    return text.encode(errors="backslashreplace")
+
+
+def _convert_object(value: object, requires_every_field: bool = False) -> object:
     if isinstance(value, Iterator):
         raise TypeError(f"expected a value that can be read twice, such as a list, actual {value!r}")
+    if isinstance(value, _RawNumber):
+        return _DECIMAL_MARKER + value.text
     if not isinstance(value, Decimal):
-        return get_codec(Any).convert_value(value, round_trip=False)
+        correction = _Correction(sorts_sets=True, requires_every_field=requires_every_field)
+        return get_codec(Any).convert_value(value, correction)
     if not value.is_finite():
         raise ValueError(f"expected a finite Decimal, actual {value}")
     return f"{_DECIMAL_MARKER}{value}"
 
 
+def _convert_data(value: object) -> object:
+    converted = _convert_object(value, requires_every_field=True)
+    _check_data(value, converted)
+    return converted
+
+
+def _check_data(value: object, converted: object = None) -> None:
+    """Reads each outermost model or dataclass back as its own class. `converted` is its JSON, if that is known."""
+    if isinstance(value, (Mapping, *_SEQUENCE_TYPES)):
+        for item in value.values() if isinstance(value, Mapping) else value:
+            _check_data(item)
+    elif is_class_instance(value):
+        try:
+            copy = get_codec(type(value)).decode_value(format_json(value if converted is None else converted))
+        except (ValueError, TypeError, NameError, RuntimeError):
+            return  # A class that is only written needs no more than its fields in the JSON.
+        Comparison(_check_data).compare_values(value, copy)
+
+
 _DECODER = json.JSONDecoder(parse_float=_parse_float, parse_constant=_refuse_constant)
+_ENVELOPE_DECODER = json.JSONDecoder(parse_float=_parse_envelope_float, parse_constant=_refuse_constant)
 _ENCODER = json.JSONEncoder(ensure_ascii=False, allow_nan=False, separators=(",", ":"), default=_convert_object)
+_DATA_ENCODER = json.JSONEncoder(ensure_ascii=False, allow_nan=False, separators=(",", ":"), default=_convert_data)

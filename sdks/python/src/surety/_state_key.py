@@ -2,6 +2,7 @@ import copy
 from collections.abc import Sequence
 from typing import Any, Generic, Literal, Self, TypeVar, overload
 
+from surety._comparison import Comparison, DifferenceError
 from surety._field_path import FieldPath
 from surety._json import get_codec
 from surety._validation import require_text, require_texts
@@ -14,7 +15,8 @@ class StateKey(Generic[T]):
 
     `removed_fields` and `stable_identity` declare what happens to stored fields that the type lacks, as after a
     rollback. The former are dropped, such as `fee` or `items[].note`. The objects of the latter keep them: True is the
-    whole value, `address` a nested object, and `[number]` or `items[sku]` an object that this field identifies.
+    whole value, `address` a nested object, `[number]` or `items[sku]` an object that this field identifies, and
+    `items[]` the element at each index of a list that is only edited in place and appended to.
     """
 
     @overload
@@ -73,12 +75,9 @@ class StateKey(Generic[T]):
         """Returns JSON that decodes to a value equal to `value`, or raises ValueError."""
         try:
             text = self.codec.encode_value(value)
-            is_equal = self.codec.decode_value(text) == value
+            Comparison().compare_values(value, self.codec.decode_value(text))
+        except DifferenceError as error:
+            raise ValueError(f'state "{self.name}": would not be read back equal: {error}') from None
         except ValueError as error:
             raise ValueError(f'state "{self.name}": cannot be written and read back: {error}') from None
-        if not is_equal:
-            raise ValueError(
-                f'state "{self.name}": would not be read back equal. Declare the exact type of each field, '
-                "without Any, a base class, an excluded field or a validator that changes a valid value"
-            )
         return text

@@ -1,30 +1,191 @@
-/** The rules for stored fields that a key's schema lacks. docs/guides/writing-processors.md states them. */
+/** The rules for stored fields that a key's schema lacks. docs/reference/worker-protocol.md states them. */
 
-import { isDeepStrictEqual } from 'node:util';
-import { escapeName } from '../field-path.ts';
-import { formatJson, isPlainObject, JsonNumber, parseJson } from '../json.ts';
+import { decodeText, formatJson, isPlainObject, JsonNumber, parseJson } from '../json.ts';
 import type { StateKey } from '../state-key.ts';
+import { FieldMerge, type KeptField } from './field-merge.ts';
+import type { HostState, StateEntry } from './host-state.ts';
+import { Location } from './location.ts';
+import { groupBy } from './successors.ts';
+import { alignNode, ValueNode } from './value-node.ts';
 
-type JsonObject = Record<string, unknown>;
-/** The member names and array indexes that lead from a value to an object in it. */
-type Location = (string | number)[];
+/** No field of a scalar, an object or an array of those accepts it. */
+const INVALID_VALUE = [[{}]];
 
-interface JsonNode {
+interface StoredValue {
   key: StateKey<unknown>;
-  location: Location;
-  object: JsonObject;
-  /** Equal for the objects that describe one entity. Undefined unless the key declares that. */
-  identity: string | undefined;
+  /** These two are undefined if the schema of `key` has every stored field. */
+  json?: unknown;
+  known?: ValueNode;
 }
 
-/** An object in a stored value. `object` has the fields that the schema writes back. */
-interface StoredNode extends JsonNode {
-  unknownFields: [string, unknown][];
-  isKept: boolean;
+export interface Write {
+  key: StateKey<unknown>;
+  /** Empty for a removal. */
+  text: string;
+  followsRemoval: boolean;
+  /** Undefined for a removal, and unless the call had read an unknown field before. */
+  written: ValueNode | undefined;
+}
+
+/** Protects the unknown fields during one call. Unless a stored value has one, it builds no tree. */
+export class UnknownFields {
+  readonly #state: HostState;
+  readonly #version: number;
+  readonly #isMigration: boolean;
+  readonly #reads = new Map<string, StoredValue>();
+  /** For each object of a repeated read, that of the first. Undefined until a field is unknown. */
+  #originals: WeakMap<object, object> | undefined;
+
+  /**
+   * @param version of the processor
+   * @param isMigration whether the key that has read a value decides which fields are known, not the one that sets it
+   */
+  constructor(state: HostState, version: number, isMigration: boolean) {
+    this.#state = state;
+    this.#version = version;
+    this.#isMigration = isMigration;
+  }
+
+  /** `value` was decoded from `json`, which is the committed value. */
+  recordRead(key: StateKey<unknown>, json: unknown, value: unknown): void {
+    const read = this.#findUnknownFields(key, json, value);
+    const previous = this.#reads.get(key.name);
+    if (read.known) this.#originals ??= new WeakMap();
+    if (read.known && previous?.known && previous.key.schema === key.schema)
+      this.#linkCopies(previous.known, read.known);
+    else this.#reads.set(key.name, read);
+  }
+
+  /** `value` was decoded from `write`. */
+  recordRepeatedRead(key: StateKey<unknown>, write: Write, value: unknown): void {
+    if (write.written && write.key.schema === key.schema) {
+      this.#linkCopies(write.written, this.#traceValue(key, value, write.text));
+    }
+  }
+
+  traceWrite(key: StateKey<unknown>, value: unknown, text: string): ValueNode | undefined {
+    return this.#originals && this.#traceValue(key, value, text);
+  }
+
+  /** Adds the unknown fields that each write keeps to its `text`, or throws if one could be lost or misplaced. */
+  mergeWrites(writes: ReadonlyMap<string, Write>): void {
+    const changes = [...writes.values()].map((write) => ({ write, stored: this.#inspectReplacedValue(write) }));
+    if (!this.#originals && !changes.some(({ stored }) => stored?.known)) return;
+    if (changes.every(({ write }) => write.text === '')) return;
+    const merge = new FieldMerge(this.#isMigration);
+    for (const [name, { key, known }] of this.#reads) {
+      if (known) merge.addReadValue(known, this.#createRoot(writes.get(name)?.key ?? key, key));
+    }
+    for (const { write, stored } of changes) {
+      const known = stored && (stored.known ?? this.#traceJson(stored.key, this.#parseStoredValue(write.key.name)));
+      if (write.text !== '') write.written ??= this.#traceJson(write.key, parseJson(write.text));
+      merge.mergeValue(known, write.written, this.#createRoot(write.key, stored?.key ?? write.key));
+    }
+    merge.finishMerge();
+    const fieldsByRoot = groupBy(merge.keptFields, ({ source }) => findRoot(source));
+    for (const stored of new Set([...this.#reads.values(), ...changes.map((change) => change.stored)])) {
+      if (stored?.known) refuseReadFields(stored, fieldsByRoot.get(stored.known) ?? []);
+    }
+    const fieldsByTarget = groupBy(merge.keptFields, ({ target }) => target);
+    for (const write of writes.values()) {
+      const [field] = write.written ? copyFields(write.written, new Location(write.key), fieldsByTarget) : [];
+      if (field && write.written) write.text = this.#formatMergedValue(write.key, write.written, field);
+    }
+  }
+
+  /** Returns undefined if nothing in the stored value can be kept or lost. */
+  #inspectReplacedValue({ key, text, followsRemoval }: Write): StoredValue | undefined {
+    const read = this.#reads.get(key.name);
+    if (read && (this.#isMigration || read.key.schema === key.schema)) return read;
+    if (!this.#state.has(key.name) || (text === '' && !read) || !this.#mayKeepFields(key)) return undefined;
+    const json = this.#parseStoredValue(key.name);
+    if (typeof json !== 'object' || json === null) return undefined;
+    const result = key.schema.safeParse(json);
+    if (result.success) return this.#findUnknownFields(key, json, result.data);
+    if (followsRemoval || this.#isOutdated(key.name)) return undefined;
+    throw new TypeError(
+      `state "${key.name}": the stored value does not match the schema, so set could lose its fields. ` +
+        'Convert it in migrateState, or call remove first',
+      { cause: result.error },
+    );
+  }
+
+  #findUnknownFields(key: StateKey<unknown>, json: unknown, value: unknown): StoredValue {
+    if (!mayHaveUnknownFields(json, value) || !this.#mayKeepFields(key)) return { key };
+    const known = this.#traceDecodedValue(key, value);
+    alignNode(json, known);
+    return known.containsUnknownFields() ? { key, json, known } : { key };
+  }
+
+  /** The declarations are those of the key that sets the value, and in a migration also of `storedKey`. */
+  #createRoot(key: StateKey<unknown>, storedKey: StateKey<unknown>): Location {
+    const keys = this.#isMigration ? [key, storedKey] : [key];
+    return new Location({
+      name: key.name,
+      baseName: key.baseName,
+      removedFields: keys.flatMap(({ removedFields }) => removedFields),
+      stableIdentities: keys.flatMap(({ stableIdentities }) => stableIdentities),
+      isOutdated: this.#isOutdated(key.name),
+    });
+  }
+
+  #formatMergedValue(key: StateKey<unknown>, written: ValueNode, field: KeptField): string {
+    const text = formatJson(written.json);
+    let cause: unknown;
+    try {
+      if (this.#traceJson(key, parseJson(text)).content === written.content) return text;
+    } catch (error) {
+      cause = error;
+    }
+    throw field.location.createError('keeping it would change the value that was set', undefined, cause);
+  }
+
+  #traceJson(key: StateKey<unknown>, json: unknown): ValueNode {
+    return this.#traceDecodedValue(key, key.decodeValue(json));
+  }
+
+  /** A schema that only reads, as one with a `transform`, shows its fields in its result. */
+  #traceDecodedValue(key: StateKey<unknown>, value: unknown): ValueNode {
+    let text: string;
+    try {
+      text = key.formatValue(value);
+    } catch {
+      text =
+        JSON.stringify(value, (_, member) =>
+          typeof member === 'bigint' || member instanceof JsonNumber ? String(member) : member,
+        ) ?? 'null';
+    }
+    return this.#traceValue(key, value, text);
+  }
+
+  #traceValue(key: StateKey<unknown>, value: unknown, text: string): ValueNode {
+    return new ValueNode(parseJson(text), value, key.schema, this.#originals);
+  }
+
+  #linkCopies(original: ValueNode, copy: ValueNode): void {
+    if (original.content !== copy.content) return;
+    if (original.instance && copy.instance) this.#originals?.set(copy.value as object, original.instance);
+    for (const [name, member] of original.members) this.#linkCopies(member, copy.members.get(name) as ValueNode);
+    for (const [index, element] of original.elements.entries())
+      this.#linkCopies(element, copy.elements[index] as ValueNode);
+  }
+
+  #parseStoredValue(name: string): unknown {
+    return parseJson(decodeText((this.#state.get(name) as StateEntry).valueJson));
+  }
+
+  #mayKeepFields(key: StateKey<unknown>): boolean {
+    return key.stableIdentities.length > 0 || !this.#isOutdated(key.name);
+  }
+
+  /** Whether release 0.3.0 stored it for a lower version, so that only a declared identity keeps its unknown fields. */
+  #isOutdated(name: string): boolean {
+    return (this.#state.get(name)?.writerVersion ?? this.#version) < this.#version;
+  }
 }
 
 /** A quick test, which a codec that changes a value's shape can pass without an unknown field. */
-export function mayHaveUnknownFields(json: unknown, value: unknown): boolean {
+function mayHaveUnknownFields(json: unknown, value: unknown): boolean {
   if (typeof json !== 'object' || json === null || json === value) return false;
   if (Array.isArray(json)) {
     if (!Array.isArray(value)) return true;
@@ -35,147 +196,50 @@ export function mayHaveUnknownFields(json: unknown, value: unknown): boolean {
   }
   if (!isPlainObject(value)) return !(json instanceof JsonNumber);
   for (const name in json) {
-    const member = (json as JsonObject)[name];
-    if (member !== null && (!Object.hasOwn(value, name) || mayHaveUnknownFields(member, value[name]))) return true;
+    if (!Object.hasOwn(value, name) || mayHaveUnknownFields((json as typeof value)[name], value[name])) return true;
   }
   return false;
 }
 
-/** Tracks the objects of one call, from the first value with an unknown field. */
-export class UnknownFields {
-  /** The objects that `get` has returned. */
-  readonly #readNodes = new WeakMap<object, { key: StateKey<unknown>; location: Location }>();
-  /** For each key name, the origins of the read objects in its last written value, by location. */
-  readonly #origins = new Map<string, Map<string, string>>();
-  /** By address. */
-  readonly #storedNodes = new Map<string, StoredNode>();
-
-  recordRead(key: StateKey<unknown>, value: unknown): void {
-    visitObjects(value, [], (object, location) => this.#readNodes.set(object, { key, location }));
-  }
-
-  recordWrite(key: StateKey<unknown>, value: unknown): void {
-    const origins = new Map<string, string>();
-    visitObjects(value, [], (object, location) => {
-      const read = this.#readNodes.get(object);
-      if (read) origins.set(formatAddress(key, location), formatAddress(read.key, read.location));
-    });
-    this.#origins.set(key.name, origins);
-  }
-
-  /**
-   * Adds the objects of a stored value.
-   *
-   * @param isReplaced whether the call has set or removed the key. Otherwise it has only read it
-   */
-  addStoredValue(key: StateKey<unknown>, json: unknown, isReplaced: boolean): void {
-    const known = parseJson(key.formatValue(key.decodeValue(json)));
-    for (const node of listNodes(key, known)) {
-      const stored = node.location.reduce((parent, step) => (parent as JsonObject | undefined)?.[step], json);
-      const names = listNames(node.location);
-      const unknownFields = Object.entries(isPlainObject(stored) ? stored : {}).filter(
-        ([name, value]) =>
-          value !== null &&
-          !Object.hasOwn(node.object, name) &&
-          !key.removedFields.some((path) => path.matchesNames([...names, name])),
-      );
-      this.#storedNodes.set(formatAddress(key, node.location), { ...node, unknownFields, isKept: !isReplaced });
-    }
-  }
-
-  /** Returns each written value with the unknown fields that it keeps, or throws if that is undeclared. */
-  mergeValues(writes: { key: StateKey<unknown>; text: string }[]): string[] {
-    const nodesByIdentity = new Map<string, StoredNode | undefined>();
-    for (const stored of this.#storedNodes.values()) {
-      // An identity that two objects share identifies neither.
-      if (stored.identity)
-        nodesByIdentity.set(stored.identity, nodesByIdentity.has(stored.identity) ? undefined : stored);
-    }
-    const values = writes.map(({ text }) => parseJson(text));
-    const matches: [JsonNode, StoredNode][] = [];
-    const changedNodes: JsonNode[] = [];
-    for (const node of writes.flatMap(({ key }, index) => listNodes(key, values[index]))) {
-      const address = this.#origins.get(node.key.name)?.get(formatAddress(node.key, node.location));
-      const origin = this.#storedNodes.get(address ?? '');
-      const isUnchanged = origin && isDeepStrictEqual(origin.object, node.object);
-      const stored = isUnchanged ? origin : nodesByIdentity.get(node.identity ?? '');
-      if (stored) matches.push([node, stored]);
-      else changedNodes.push(node);
-    }
-    for (const [node, stored] of matches) {
-      stored.isKept = true;
-      for (const [name, value] of stored.unknownFields) {
-        if (!Object.hasOwn(node.object, name)) Object.defineProperty(node.object, name, { value, enumerable: true });
-      }
-    }
-    for (const stored of this.#storedNodes.values()) {
-      if (stored.isKept || stored.unknownFields.length === 0) continue;
-      const isIdentified = nodesByIdentity.get(stored.identity ?? '') === stored;
-      // Two different identities declare two entities.
-      const successors = isIdentified ? changedNodes.filter((node) => !node.identity) : changedNodes;
-      if (successors.some((node) => maySucceed(node, stored))) throw createUndeclaredError(stored);
-    }
-    return values.map((value) => formatJson(value));
-  }
+function findRoot(node: ValueNode): ValueNode {
+  return node.parent ? findRoot(node.parent) : node;
 }
 
-/** Whether `node` can be a changed copy of `stored`: it has its location or one of its fields, and is no parent. */
-function maySucceed(node: JsonNode, stored: StoredNode): boolean {
-  if (node.key.name === stored.key.name && node.location.every((step, index) => step === stored.location[index])) {
-    return node.location.length === stored.location.length;
-  }
-  return Object.keys(node.object).some((name) => Object.hasOwn(stored.object, name));
+/** Adds to the JSON of `written`, and returns, the kept fields that its own key does not declare as removed. */
+function copyFields(written: ValueNode, location: Location, fieldsByTarget: Map<ValueNode, KeptField[]>): KeptField[] {
+  const fields = (fieldsByTarget.get(written) ?? []).filter(
+    ({ name }) => !location.enterMember(written, name).isRemoved(),
+  );
+  for (const { name, source } of fields) defineMember(written.json as object, name, source.unknownFields.get(name));
+  return fields.concat(location.listChildren(written).flatMap(([child, at]) => copyFields(child, at, fieldsByTarget)));
 }
 
-function createUndeclaredError({ key, location, unknownFields }: StoredNode): Error {
-  const names = listNames(location).map(escapeName);
-  const field = [...names, escapeName(unknownFields[0]?.[0] ?? '')].join('.');
-  return new Error(
-    `state "${key.name}": the stored field "${field}" is not in the schema, and the event changes its object. ` +
-      `Add it to the schema, or declare removedFields: [${JSON.stringify(field)}] to drop it, or ` +
-      `stableIdentity: [${JSON.stringify(names.join('.'))}] to keep it, with [FIELD] appended if a field identifies the object`,
+/** A schema can read a field that it writes under another name. Kept, it would become stale. */
+function refuseReadFields(stored: StoredValue, keptFields: KeptField[]): void {
+  let fields = keptFields.filter(({ name, source }) => source.unknownFields.get(name) !== null);
+  if (fields.length === 0 || !readsAnyField(stored, fields)) return;
+  while (fields.length > 1) {
+    const half = fields.slice(0, fields.length >> 1);
+    fields = readsAnyField(stored, half) ? half : fields.slice(half.length);
+  }
+  throw (fields[0] as KeptField).location.createError(
+    'the schema reads it under another name, so it would become stale',
   );
 }
 
-/** Lists the objects of a JSON value, parents first. */
-function listNodes(key: StateKey<unknown>, json: unknown): JsonNode[] {
-  const nodes: JsonNode[] = [];
-  // A scope identifies an object for its children. An array element without an identity has none.
-  const scopes = new Map<string, string | undefined>();
-  visitObjects(json, [], (object, location) => {
-    const nameIndex = location.findLastIndex((step) => typeof step === 'string');
-    const parentScope = nameIndex < 0 ? '' : scopes.get(JSON.stringify(location.slice(0, nameIndex)));
-    const steps = nameIndex < 0 ? [key.name, ...location] : location.slice(nameIndex);
-    const names = listNames(location);
-    const paths = key.stableIdentities.filter((path) => path.matchesNames(names));
-    const path = paths.find((candidate) => candidate.identityField !== undefined) ?? paths[0];
-    let ownScope: unknown[] | undefined = path || steps.length === 1 ? steps : undefined;
-    if (path?.identityField !== undefined && path.identityField !== '@key') {
-      const id = object[path.identityField] ?? null;
-      const isAnyName = path.segments.at(-1)?.startsWith('*');
-      const holder = nameIndex < 0 ? [key.baseName, location.length > 0 && key.name] : isAnyName || steps[0];
-      ownScope = id === null ? undefined : [holder, path.text, id];
-    }
-    const scope = parentScope === undefined || ownScope === undefined ? undefined : parentScope + formatJson(ownScope);
-    scopes.set(JSON.stringify(location), scope);
-    nodes.push({ key, location, object, identity: path && scope });
-  });
-  return nodes;
-}
-
-function visitObjects(value: unknown, location: Location, visit: (object: JsonObject, location: Location) => void) {
-  if (Array.isArray(value)) {
-    for (const [index, item] of value.entries()) visitObjects(item, [...location, index], visit);
-  } else if (isPlainObject(value)) {
-    visit(value, location);
-    for (const [name, member] of Object.entries(value)) visitObjects(member, [...location, name], visit);
+/** Whether the stored value becomes invalid with `fields`. */
+function readsAnyField({ key, json }: StoredValue, fields: KeptField[]): boolean {
+  for (const { name, source } of fields) defineMember(source.storedJson, name, INVALID_VALUE);
+  try {
+    return !key.schema.safeParse(parseJson(formatJson(json))).success;
+  } catch {
+    return true;
+  } finally {
+    for (const { name, source } of fields) defineMember(source.storedJson, name, source.unknownFields.get(name));
   }
 }
 
-function listNames(location: Location): string[] {
-  return location.filter((step) => typeof step === 'string');
-}
-
-function formatAddress(key: StateKey<unknown>, location: Location): string {
-  return JSON.stringify([key.name, ...location]);
+/** An assignment to `__proto__` would define no member. */
+function defineMember(object: object, name: string, value: unknown): void {
+  Object.defineProperty(object, name, { value, enumerable: true, configurable: true, writable: true });
 }

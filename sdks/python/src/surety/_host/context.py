@@ -1,12 +1,11 @@
 from collections.abc import Sequence
 from datetime import datetime, timedelta
-from typing import Any, Literal
+from typing import Literal
 
 from surety._host.state_cache import HostState
 from surety._host.transaction import StateTransaction
-from surety._json import format_json
+from surety._json import format_data, format_json
 from surety._protocol import EventOutput, ObligationRequest
-from surety._state_key import StateKey
 from surety._validation import convert_duration, convert_time, require_choice, require_text
 
 NO_EXPIRY = timedelta.max
@@ -100,11 +99,12 @@ class ProcessorContext(StateTransaction):
     def emit_event(self, event_type: str, data: object) -> None:
         """Appends an event to the same stream."""
         self._require_open()
-        self._output.emitted_events.add(type=require_text(event_type, "event_type"), data=format_json(data))
+        self._output.emitted_events.add(type=require_text(event_type, "event_type"), data=format_data(data))
 
     def send_event(self, stream: str, event_type: str, data: object, *, tag: str | None = None) -> None:
         """Appends an event to another stream exactly once, in order for each pair of streams. It has an outcome."""
         operation = require_text(event_type, "event_type")
+        format_data(data)  # Unlike a payload, it must be read back equal.
         self.record_obligation(provider=_STREAMS_PROVIDER, target=stream, operation=operation, payload=data, tag=tag)
 
     def set_timer(self, name: str, due_at: datetime, data: object = None) -> None:
@@ -114,7 +114,7 @@ class ProcessorContext(StateTransaction):
         if not any(name.startswith(it[:-1]) if it.endswith("*") else name == it for it in self._timer_names):
             raise ValueError(f"name: expected one of timer_names, which is {list(self._timer_names)}, actual {name!r}")
         due_at_ms, rounding_ns = convert_time(due_at, "due_at")
-        data_json = b"" if data is None else format_json(data)
+        data_json = b"" if data is None else format_data(data)
         self._output.timer_changes.add(
             name=name, due_at_ms=due_at_ms, due_at_rounding_ns=rounding_ns, data_json=data_json
         )
@@ -138,9 +138,6 @@ class MigrationContext(StateTransaction):
     """Collects the changes of a migration, which are committed with those of the next event."""
 
     def __init__(self, state: HostState, stream: str, stored_state_version: int) -> None:
-        super().__init__(state)
+        super().__init__(state, is_migration=True)
         self.stream = stream
         self.stored_state_version = stored_state_version
-
-    def _select_stored_key(self, written_key: StateKey[Any], read_key: StateKey[Any]) -> StateKey[Any]:
-        return read_key

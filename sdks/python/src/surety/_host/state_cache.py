@@ -15,7 +15,7 @@ _ENTRY_OVERHEAD_BYTES = 160
 
 
 class OutdatedValue(bytes):
-    """A value that release 0.3.0 stored for a lower version, so that it loses its unknown fields."""
+    """A value that release 0.3.0 stored for a lower version, which keeps unknown fields only by a declared identity."""
 
 
 def apply_changes(state: HostState, changes: Mapping[str, bytes]) -> HostState:

@@ -1,191 +1,227 @@
-"""The rules for stored fields that a key's type lacks. docs/guides/writing-processors.md states them."""
+"""The rules for stored fields that a key's type lacks. docs/reference/worker-protocol.md states them."""
 
-import dataclasses
-import json
-from collections import deque
 from collections.abc import Iterator, Mapping
-from dataclasses import dataclass, field
-from typing import Any
+from typing import Any, NamedTuple
 
-from pydantic import BaseModel, RootModel
-
-from surety._field_path import escape_name
+from surety._host.field_merge import FieldMerge, KeptField
+from surety._host.location import Location
+from surety._host.state_cache import HostState, OutdatedValue
+from surety._host.value_node import ValueNode, align_node
 from surety._json import format_json, parse_json
 from surety._state_key import StateKey
 
-# The member names and array indexes that lead from a value to an object in it.
-Location = tuple[str | int, ...]
-# A state key's name, and a location in its value.
-Address = tuple[str, Location]
+# No field of a scalar, an object or a list of those accepts it.
+_INVALID_VALUE: object = [[{}]]
 
 
-@dataclass(eq=False)
-class _Node:
-    """An object in a JSON value."""
-
+class _StoredValue(NamedTuple):
     key: StateKey[Any]
-    location: Location
-    members: dict[str, Any]
-    # Equal for the objects that describe one entity. None unless the key declares that.
-    identity: bytes | None
-    # These two are for a stored object, whose `members` are those that the type writes back.
-    unknown_fields: dict[str, Any] = field(default_factory=dict)
-    is_kept: bool = False
+    # These two are None if the type of `key` has every stored field.
+    json: Any = None
+    known: ValueNode | None = None
 
 
-def has_unknown_fields(key: StateKey[Any], stored_text: bytes, value: object) -> bool:
-    """Whether writing `value`, which was decoded from `stored_text`, would lose a field that is not null."""
-    if b"{" not in stored_text:
-        return False
-    known_text = key.codec.encode_value(value)
-    if known_text == stored_text:
-        return False
-    stored, known = parse_json(stored_text), parse_json(known_text)
-    return bool(stored != known) and any(
-        _find_unknown_fields(stored, location, members) for location, members in _list_objects(known)
-    )
+class _Write(NamedTuple):
+    key: StateKey[Any]
+    # None for a removal, and unless the call had read an unknown field before.
+    written: ValueNode | None
+    follows_removal: bool
 
 
 class UnknownFields:
-    """Tracks the objects of one call, from the first value with an unknown field."""
+    """Protects the unknown fields during one call. Unless a stored value has one, it builds no tree.
 
-    def __init__(self) -> None:
-        # By id, the objects that `get` has returned. The reference keeps the id from being reused.
-        self._read_objects: dict[int, tuple[object, Address]] = {}
-        # For each key name, the origins of the read objects in its last written value.
-        self._origins: dict[str, dict[Location, Address]] = {}
-        self._stored_nodes: dict[Address, _Node] = {}
+    Args:
+        is_migration: Whether the key that has read a value decides which fields are known, not the one that sets it.
+    """
+
+    def __init__(self, state: HostState, is_migration: bool) -> None:
+        self._state = state
+        self._is_migration = is_migration
+        self._reads: dict[str, _StoredValue] = {}
+        self._writes: dict[str, _Write] = {}
+        self._has_read_unknown_field = False
+        # By id, each object of a repeated read, and that of the first. The reference keeps the id from being reused.
+        self._originals: dict[int, tuple[object, object]] = {}
 
     def record_read(self, key: StateKey[Any], value: object) -> None:
-        for location, instance in _list_objects(value):
-            self._read_objects[id(instance)] = (instance, (key.name, location))
+        """`value` was decoded from the committed state."""
+        read = self._find_unknown_fields(key, value)
+        previous = self._find_read(key)
+        self._has_read_unknown_field |= bool(read.known)
+        if previous and previous.key.codec is key.codec and previous.known and read.known:
+            self._link_copies(previous.known, read.known)
+        else:
+            self._reads[key.name] = read
 
-    def record_write(self, key: StateKey[Any], value: object) -> None:
-        self._origins[key.name] = {
-            location: self._read_objects[id(instance)][1]
-            for location, instance in _list_objects(value)
-            if id(instance) in self._read_objects
-        }
+    def record_repeated_read(self, key: StateKey[Any], value: object) -> None:
+        """`value` was decoded from what this call has set."""
+        write = self._writes[key.name]
+        if write.written and write.key.codec is key.codec:
+            self._link_copies(write.written, self._trace_value(key, value, key.codec.encode_value(value)))
 
-    def add_stored_value(self, key: StateKey[Any], text: bytes, is_replaced: bool) -> None:
-        """Adds the objects of a stored value, which the call has set or removed if `is_replaced`, or else read."""
-        stored = parse_json(text)
-        for node in _list_nodes(key, parse_json(key.codec.encode_value(key.decode_value(text)))):
-            names = _list_names(node.location)
-            node.is_kept = not is_replaced
-            node.unknown_fields = {
-                name: value
-                for name, value in _find_unknown_fields(stored, node.location, node.members).items()
-                if not any(path.matches_names([*names, name]) for path in key.removed_fields)
-            }
-            self._stored_nodes[key.name, node.location] = node
+    def record_write(self, key: StateKey[Any], value: object, text: bytes) -> None:
+        """`text` is empty for a removal."""
+        previous = self._writes.get(key.name)
+        written = self._trace_value(key, value, text) if text and self._has_read_unknown_field else None
+        self._writes[key.name] = _Write(key, written, not text or bool(previous and previous.follows_removal))
 
-    def merge_values(self, writes: Mapping[StateKey[Any], bytes]) -> dict[str, bytes]:
-        """Returns each written value with the unknown fields that it keeps, or raises if that is undeclared."""
-        nodes_by_identity: dict[bytes | None, _Node | None] = {}
-        for node in self._stored_nodes.values():
-            if node.identity:
-                # An identity that two objects share identifies neither.
-                nodes_by_identity[node.identity] = None if node.identity in nodes_by_identity else node
-        values = {key: parse_json(text) for key, text in writes.items()}
-        matches, changed_nodes = [], []
-        for node in (node for key, value in values.items() for node in _list_nodes(key, value)):
-            address = self._origins.get(node.key.name, {}).get(node.location)
-            origin = self._stored_nodes.get(address) if address else None
-            stored = origin if origin and origin.members == node.members else nodes_by_identity.get(node.identity)
-            if stored:
-                matches.append((node, stored))
-            else:
-                changed_nodes.append(node)
-        for node, stored in matches:
-            stored.is_kept = True
-            for name, value in stored.unknown_fields.items():
-                node.members.setdefault(name, value)
-        for stored in self._stored_nodes.values():
-            if stored.is_kept or not stored.unknown_fields:
-                continue
-            # Two different identities declare two entities.
-            is_identified = nodes_by_identity.get(stored.identity) is stored
-            if any(_may_succeed(node, stored) for node in changed_nodes if not (is_identified and node.identity)):
-                raise _create_undeclared_error(stored)
-        return {key.name: format_json(value) for key, value in values.items()}
+    def merge_changes(self, texts: Mapping[str, bytes]) -> dict[str, bytes]:
+        """Returns those of the written `texts` that keep unknown fields, with them. Raises if one could be lost."""
+        replaced = {name: self._inspect_replaced_value(write, texts[name]) for name, write in self._writes.items()}
+        if not any(texts.values()) or not (
+            self._has_read_unknown_field or any(it and it.known for it in replaced.values())
+        ):
+            return {}
+        stored_values = self._reads | {name: it for name, it in replaced.items() if it and it.known}
+        merge = FieldMerge(self._is_migration)
+        for name, read in self._reads.items():
+            if read.known:
+                merge.add_read_value(read.known, self._create_root(name, read.key))
+        written_nodes = {}
+        for name, write in self._writes.items():
+            stored, written = replaced[name], write.written
+            known = stored and (stored.known or self._trace_text(stored.key, self._state[name]))
+            if texts[name]:
+                written = written_nodes[name] = written or self._trace_text(write.key, texts[name])
+            merge.merge_value(known, written, self._create_root(name, stored.key if stored else write.key))
+        merge.finish_merge()
+        for stored in stored_values.values():
+            if stored.known:
+                sources = set(stored.known.list_nodes())
+                _refuse_read_fields(stored, [it for it in merge.kept_fields if it.source in sources])
+        fields_by_target: dict[ValueNode, list[KeptField]] = {}
+        for field in merge.kept_fields:
+            fields_by_target.setdefault(field.target, []).append(field)
+        merged = {}
+        for name, written in written_nodes.items():
+            key = self._writes[name].key
+            if fields := list(
+                _copy_fields(written, Location(name, key.base_name, key.removed_fields, ()), fields_by_target)
+            ):
+                merged[name] = self._encode_merged_value(key, written, fields)
+        return merged
+
+    def _find_read(self, key: StateKey[Any]) -> _StoredValue | None:
+        """Returns the read that shows which stored fields the writing `key` lacks."""
+        read = self._reads.get(key.name)
+        return read if read and (self._is_migration or read.key.codec is key.codec) else None
+
+    def _inspect_replaced_value(self, write: _Write, written_text: bytes) -> _StoredValue | None:
+        """Returns None if nothing in the stored value can be kept or lost."""
+        key = write.key
+        text = self._state.get(key.name)
+        if text is None or not (written_text or key.name in self._reads):
+            return None
+        if read := self._find_read(key):
+            return read
+        if text.lstrip()[:1] not in (b"{", b"[") or not _may_keep_fields(key, text):
+            return None
+        try:
+            value = key.decode_value(text)
+        except ValueError as error:
+            if write.follows_removal or isinstance(text, OutdatedValue):
+                return None
+            raise ValueError(
+                f'state "{key.name}": the stored value does not match the type, so set could lose its fields. '
+                "Convert it in migrate_state, or call remove first"
+            ) from error
+        return self._find_unknown_fields(key, value)
+
+    def _find_unknown_fields(self, key: StateKey[Any], value: object) -> _StoredValue:
+        text = self._state[key.name]
+        if b"{" not in text or not _may_keep_fields(key, text):
+            return _StoredValue(key)
+        known_text = key.codec.encode_value(value)
+        if known_text == text or (json := parse_json(text)) == parse_json(known_text):
+            return _StoredValue(key)
+        known = self._trace_value(key, value, known_text)
+        align_node(json, known)
+        return _StoredValue(key, json, known) if known.contains_unknown_fields() else _StoredValue(key)
+
+    def _create_root(self, name: str, stored_key: StateKey[Any]) -> Location:
+        """The declarations are those of the key that sets the value, and in a migration also of `stored_key`."""
+        key = self._writes[name].key if name in self._writes else stored_key
+        keys = [key, stored_key] if self._is_migration else [key]
+        return Location(
+            name,
+            key.base_name,
+            [path for it in keys for path in it.removed_fields],
+            [path for it in keys for path in it.stable_identities],
+            isinstance(self._state.get(name), OutdatedValue),
+        )
+
+    def _encode_merged_value(self, key: StateKey[Any], written: ValueNode, fields: list[KeptField]) -> bytes:
+        text = format_json(written.json)
+        cause = None
+        try:
+            if self._trace_text(key, text).content == written.content:
+                return text
+        except ValueError as error:
+            cause = error
+        raise fields[0].location.create_error("keeping it would change the value that was set") from cause
+
+    def _trace_text(self, key: StateKey[Any], text: bytes) -> ValueNode:
+        value = key.decode_value(text)
+        return self._trace_value(key, value, key.codec.encode_value(value))
+
+    def _trace_value(self, key: StateKey[Any], value: object, text: bytes) -> ValueNode:
+        def find_original(instance: object) -> object:
+            return self._originals.get(id(instance), (None, instance))[1]
+
+        return ValueNode(parse_json(text), value, find_original, "typed-dict" in key.codec.schema_types)
+
+    def _link_copies(self, original: ValueNode, copy: ValueNode) -> None:
+        if original.content != copy.content:
+            return
+        if original.instance is not None and copy.instance is not None:
+            self._originals[id(copy.value)] = (copy.value, original.instance)
+        for name, member in original.members.items():
+            self._link_copies(member, copy.members[name])
+        copies = copy.elements
+        if original.is_set:
+            copies_by_content = {it.content: it for it in copies}
+            copies = [copies_by_content[it.content] for it in original.elements]
+        for pair in zip(original.elements, copies, strict=True):
+            self._link_copies(*pair)
 
 
-def _find_unknown_fields(stored: Any, location: Location, known_members: dict[str, Any]) -> dict[str, Any]:
+def _may_keep_fields(key: StateKey[Any], stored_text: bytes) -> bool:
+    return not isinstance(stored_text, OutdatedValue) or bool(key.stable_identities)
+
+
+def _copy_fields(
+    written: ValueNode, location: Location, fields_by_target: Mapping[ValueNode, list[KeptField]]
+) -> Iterator[KeptField]:
+    """Adds to the JSON of `written`, and yields, the kept fields that its own key does not declare as removed."""
+    for field in fields_by_target.get(written, ()):
+        if not location.enter_member(written, field.name).is_removed():
+            written.json[field.name] = field.source.unknown_fields[field.name]
+            yield field
+    for child, child_location in location.list_children(written):
+        yield from _copy_fields(child, child_location, fields_by_target)
+
+
+def _refuse_read_fields(stored: _StoredValue, fields: list[KeptField]) -> None:
+    """A validator can read a field that the type writes under another name. Kept, it would become stale."""
+    fields = [it for it in fields if it.source.unknown_fields[it.name] is not None]
+    if not fields or not _reads_any_field(stored, fields):
+        return
+    while len(fields) > 1:
+        half = fields[: len(fields) // 2]
+        fields = half if _reads_any_field(stored, half) else fields[len(half) :]
+    raise fields[0].location.create_error("a validator reads it, so it would become stale")
+
+
+def _reads_any_field(stored: _StoredValue, fields: list[KeptField]) -> bool:
+    """Whether the stored value becomes invalid with `fields`."""
+    for field in fields:
+        field.source.stored_json[field.name] = _INVALID_VALUE
     try:
-        for step in location:
-            stored = stored[step]
-    except (LookupError, TypeError):
-        return {}
-    if not isinstance(stored, dict):
-        return {}
-    return {name: value for name, value in stored.items() if value is not None and name not in known_members}
-
-
-def _may_succeed(node: _Node, stored: _Node) -> bool:
-    """Whether `node` can be a changed copy of `stored`: it has its location or one of its fields, and is no parent."""
-    if node.key.name == stored.key.name and node.location == stored.location[: len(node.location)]:
-        return len(node.location) == len(stored.location)
-    return not node.members.keys().isdisjoint(stored.members)
-
-
-def _create_undeclared_error(stored: _Node) -> ValueError:
-    names = [escape_name(name) for name in _list_names(stored.location)]
-    field_path = ".".join([*names, escape_name(next(iter(stored.unknown_fields)))])
-    return ValueError(
-        f'state "{stored.key.name}": the stored field "{field_path}" is not in the type, and the event changes its '
-        f"object. Add it to the type, or declare removed_fields={json.dumps([field_path])} to drop it, or "
-        f"stable_identity={json.dumps(['.'.join(names)])} to keep it, with [FIELD] appended if a field identifies "
-        "the object"
-    )
-
-
-def _list_nodes(key: StateKey[Any], value: object) -> Iterator[_Node]:
-    """Yields the objects of a JSON value, parents first."""
-    # A scope identifies an object for its children. An array element without an identity has none.
-    scopes: dict[Location, bytes | None] = {}
-    for location, members in _list_objects(value):
-        name_index = max((index for index, step in enumerate(location) if isinstance(step, str)), default=-1)
-        parent_scope = b"" if name_index < 0 else scopes.get(location[:name_index])
-        steps = (key.name, *location) if name_index < 0 else location[name_index:]
-        paths = [path for path in key.stable_identities if path.matches_names(_list_names(location))]
-        path = max(paths, key=lambda candidate: candidate.identity_field is not None, default=None)
-        own_scope: object = steps if path or len(steps) == 1 else None
-        if path and path.identity_field is not None and path.identity_field != "@key":
-            entity_id = members.get(path.identity_field)
-            if name_index < 0:
-                holder: object = [key.base_name, bool(location) and key.name]
-            else:
-                holder = path.segments[-1].startswith("*") or steps[0]
-            own_scope = None if entity_id is None else [holder, path.text, entity_id]
-        scope = None if parent_scope is None or own_scope is None else parent_scope + format_json(own_scope)
-        scopes[location] = scope
-        yield _Node(key, location, members, scope if path else None)
-
-
-def _list_objects(value: Any, location: Location = ()) -> Iterator[tuple[Location, Any]]:
-    """Yields the dicts, models and dataclasses in `value` with their locations in its JSON, parents first."""
-    if isinstance(value, RootModel):
-        yield from _list_objects(value.root, location)
-    elif isinstance(value, list | tuple | deque):
-        for index, item in enumerate(value):
-            yield from _list_objects(item, (*location, index))
-    elif (members := _get_members(value)) is not None:
-        yield location, value
-        for name, member in members.items():
-            yield from _list_objects(member, (*location, str(name)))
-
-
-def _get_members(value: Any) -> Mapping[Any, Any] | None:
-    if isinstance(value, dict):
-        return value
-    if isinstance(value, BaseModel):
-        fields = type(value).model_fields
-        return {info.serialization_alias or name: getattr(value, name) for name, info in fields.items()}
-    if dataclasses.is_dataclass(value):
-        return {it.name: getattr(value, it.name) for it in dataclasses.fields(value)}
-    return None
-
-
-def _list_names(location: Location) -> list[str]:
-    return [step for step in location if isinstance(step, str)]
+        stored.key.decode_value(format_json(stored.json))
+    except Exception:  # A validator can raise anything.
+        return True
+    finally:
+        for field in fields:
+            field.source.stored_json[field.name] = field.source.unknown_fields[field.name]
+    return False

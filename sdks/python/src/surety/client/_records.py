@@ -5,7 +5,7 @@ from datetime import datetime
 from typing import Any
 
 from surety._event import JSON_CONTENT_TYPE, Event, is_json_type
-from surety._json import format_json
+from surety._json import format_data, format_json
 from surety._validation import require_text
 
 _FIELD_NAMES = frozenset(["id", "type", "source", "data", "data_base64"])
@@ -38,7 +38,7 @@ def format_event(event: NewEvent) -> bytes:
         fields["data_base64"] = base64.b64encode(event.data).decode()
     elif event.data is not None:
         fields["data"] = event.data
-    return format_json(fields)
+    return format_data(fields)
 
 
 def convert_record(stream: str, record: dict[str, Any]) -> Event:

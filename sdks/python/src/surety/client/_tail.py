@@ -5,7 +5,7 @@ from collections.abc import AsyncGenerator
 import aiohttp
 
 from surety._event import Event
-from surety._json import parse_json
+from surety._json import parse_envelope
 from surety.client._errors import SuretyError
 from surety.client._records import convert_record
 from surety.client._transport import Request, Transport
@@ -40,7 +40,7 @@ async def tail_stream(
         with contextlib.closing(response):
             async for fields in _read_messages(response):
                 last_event_id = fields[b"id"].decode()
-                yield convert_record(stream, parse_json(fields[b"data"]))
+                yield convert_record(stream, parse_envelope(fields[b"data"]))
         await asyncio.sleep(_RECONNECT_SECONDS)
 
 

@@ -14,7 +14,7 @@ from typing import Any, Self, TypeVar
 from surety._event import Event, convert_event
 from surety._host.runner import HostRunner
 from surety._host.state_cache import StateCache
-from surety._json import format_json, parse_json
+from surety._json import format_data, format_json, parse_json
 from surety._outcome import Finding, Outcome, SettledObligation, Timer
 from surety._processor import Processor
 from surety._protocol import DeliveredEvent, Delivery, DeliveryResult
@@ -83,7 +83,7 @@ class ProcessorTestKit:
 
     async def append(self, stream: str, event_type: str, data: object = None, *, event_id: str | None = None) -> int:
         """Appends an event, unless the stream has one with `event_id`, and returns its offset."""
-        data_json = "" if data is None else format_json(data).decode()
+        data_json = "" if data is None else format_data(data).decode()
         return int(await self._send_request("append", stream=stream, id=event_id, type=event_type, data_json=data_json))
 
     async def import_event(
@@ -94,7 +94,7 @@ class ProcessorTestKit:
             "import_event",
             stream=stream,
             type=event_type,
-            data_json=format_json(data).decode(),
+            data_json=format_data(data).decode(),
             time_ms=convert_time(time, "time")[0],
             keep_timers=keep_timers,
         )

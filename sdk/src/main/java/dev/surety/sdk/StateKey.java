@@ -19,15 +19,15 @@ import java.util.stream.Stream;
  * <ul>
  *   <li>An unknown field whose value is null never fails the event.
  *   <li>If an event removes an object and adds one of the same class, as when it edits an element
- *       of a list, the pair counts as one changed object. The subtypes of a polymorphic type are
- *       one class.
+ *       of a list, the pair counts as one changed object. So it does if the event replaces one of
+ *       that class that has no declared identity. The subtypes of a polymorphic type are one class.
  *   <li>An object is unchanged only if the code passes on the instance that {@code get} returned,
  *       to any position or key. A new one with equal fields can be the next invoice for the same
  *       amount.
  *   <li>A {@code JsonNode}, a map and a class with {@code @JsonAnySetter} show every field, so they
  *       are stored as they are set. {@code @JsonIgnoreProperties} declares nothing.
- *   <li>A value that release 0.3.0 stored for a lower processor version loses its unknown fields,
- *       whatever the key declares.
+ *   <li>A value that release 0.3.0 stored for a lower processor version keeps only the unknown
+ *       fields of the objects that have a declared identity.
  * </ul>
  */
 public final class StateKey<T> {
@@ -86,7 +86,7 @@ public final class StateKey<T> {
    *   <li>No path, or {@code ""}: the value itself, without the objects in it.
    *   <li>{@code address}, {@code usage.*}: a nested object, or each value of a map.
    *   <li>{@code items[]}: the element at each index of a list that is only edited in place and
-   *       appended to.
+   *       appended to. Only a path with {@code []} makes an index an identity.
    *   <li>{@code items[sku]}, {@code [id]}: that field identifies the entity. An object with the
    *       same value in it keeps the unknown fields, and an object with another value gets none.
    *   <li>{@code [@key]}, {@code usage.*[@key]}: likewise, but the name of the state key or the map

@@ -140,8 +140,9 @@ final class StateChecks {
   static void checkRollback(Session session) {
     Rule rule = Rule.UNKNOWN_FIELDS;
     session.startWorker(2);
-    requireWriterVersion(session, 1, "{'number':7,'cents':200}");
-    requireWriterVersion(session, 2, "{'number':7,'cents':200,'paid':true}");
+    requireWriterVersion(session, "plain", 1, "{'number':7,'cents':200}");
+    requireWriterVersion(session, "stable", 1, "{'number':7,'cents':200,'paid':true}");
+    requireWriterVersion(session, "stable", 2, "{'number':7,'cents':200,'paid':true}");
     ClusterStream declared = session.createStream().appendEvents(formatSet("stable", PAID_INVOICE));
     ClusterStream undeclared =
         session.createStream().appendEvents(formatSet("plain", PAID_INVOICE));
@@ -166,19 +167,20 @@ final class StateChecks {
     host.requireValue(Rule.UNKNOWN_FIELDS, key, expected);
   }
 
-  private static void requireWriterVersion(Session session, int writerVersion, String expected) {
+  private static void requireWriterVersion(
+      Session session, String key, int writerVersion, String expected) {
     InjectedHost host =
         session
             .createHost()
             .putState(
                 StateEntry.newBuilder()
-                    .setKey("stable")
+                    .setKey(key)
                     .setValueJson(JsonValues.encodeLiteral(PAID_INVOICE))
                     .setWriterVersion(writerVersion));
-    host.runEvents(Rule.UNKNOWN_FIELDS, formatSetInvoice("stable", 7, 200));
+    host.runEvents(Rule.UNKNOWN_FIELDS, formatSetInvoice(key, 7, 200));
     Rule.UNKNOWN_FIELDS.requireEqual(
         "a value with writer_version " + writerVersion + " after a change by version 2",
         JsonValues.parseLiteral(expected),
-        host.getState().path("stable"));
+        host.getState().path(key));
   }
 }

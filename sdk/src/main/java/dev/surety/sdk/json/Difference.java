@@ -17,6 +17,8 @@ record Difference(String path, String cause) {
       new Difference(
           "",
           "a null is read back as another value. Store no null, or use @JsonInclude(ALWAYS) and no @JsonSetter(nulls = SKIP) or AS_EMPTY");
+  static final Difference NULL_OPTIONAL =
+      new Difference("", "a null Optional is read back as an empty one. Use Optional.empty()");
   static final Difference LOST_VALUE =
       new Difference(
           "",
@@ -32,7 +34,7 @@ record Difference(String path, String cause) {
   static final Difference UNWRITTEN_TIME =
       new Difference(
           "",
-          "it is not a JSON property, so each reader computes it again, possibly from a clock. Annotate it with @JsonProperty to keep it, or with @JsonIgnore if it is constant or derived");
+          "it is not a JSON property, so each reader computes it again, possibly from a clock or its environment. Annotate it with @JsonProperty to keep it, or with @JsonIgnore if it is constant or derived");
 
   static Difference describeClasses(Object value, Object copy) {
     return new Difference(

@@ -1,7 +1,9 @@
 package dev.surety.sdk.json;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -11,15 +13,21 @@ import org.jspecify.annotations.Nullable;
  *
  * @param segments JSON names, with their backslashes, or wildcards. Collections add no segment
  * @param identityField the name in a final {@code [FIELD]}, or null
+ * @param arrayIndexes the indexes of the segments that {@code []} follows. -1 is the value itself
  */
-public record FieldPath(List<String> segments, @Nullable String identityField) {
+public record FieldPath(
+    List<String> segments, @Nullable String identityField, Set<Integer> arrayIndexes) {
   /** In place of an identity field: the name of the state key, or the map key. */
   public static final String KEY_IDENTITY = "@key";
 
   private static final String NAME = "(?:[^.\\[\\]*\\\\]|\\\\.)++";
   private static final Pattern SEGMENT =
       Pattern.compile(
-          "(\\*\\*?|" + NAME + "|(?=\\[))(?:\\[\\*?])*+(?:\\[(" + NAME + ")]\\z)?(?:\\z|\\.(?=.))",
+          "(\\*\\*?|"
+              + NAME
+              + "|(?=\\[))((?:\\[\\*?])*+)(?:\\[("
+              + NAME
+              + ")]\\z)?(?:\\z|\\.(?=.))",
           Pattern.DOTALL);
   private static final Pattern SPECIAL_CHARACTER = Pattern.compile("[.:\\[\\]*\\\\]");
   private static final Pattern ESCAPE = Pattern.compile("\\\\(.)", Pattern.DOTALL);
@@ -36,6 +44,7 @@ public record FieldPath(List<String> segments, @Nullable String identityField) {
   /** Parses the path of an object, which can be empty, and can end in {@code [FIELD]}. */
   public static FieldPath parseObjectPath(String text) {
     List<String> segments = new ArrayList<>();
+    Set<Integer> arrayIndexes = new HashSet<>();
     String identityField = null;
     Matcher matcher = SEGMENT.matcher(text);
     for (int index = 0; index < text.length(); index = matcher.end()) {
@@ -45,16 +54,24 @@ public record FieldPath(List<String> segments, @Nullable String identityField) {
       if (!matcher.group(1).isEmpty()) {
         segments.add(matcher.group(1));
       }
-      if (matcher.group(2) != null) {
-        identityField = unescapeName(matcher.group(2));
+      if (!matcher.group(2).isEmpty()) {
+        arrayIndexes.add(segments.size() - 1);
+      }
+      if (matcher.group(3) != null) {
+        identityField = unescapeName(matcher.group(3));
       }
     }
-    return new FieldPath(List.copyOf(segments), identityField);
+    return new FieldPath(List.copyOf(segments), identityField, Set.copyOf(arrayIndexes));
   }
 
   /** Returns the segment that matches {@code name}. */
   public static String escapeName(String name) {
     return name.isEmpty() ? "*" : SPECIAL_CHARACTER.matcher(name).replaceAll("\\\\$0");
+  }
+
+  /** Returns whether {@code []} follows the segment that is {@code stepCount} before the last. */
+  public boolean namesElements(int stepCount) {
+    return arrayIndexes.contains(segments.size() - 1 - stepCount);
   }
 
   /** Returns whether this path selects the member that {@code names} lead to from the value. */

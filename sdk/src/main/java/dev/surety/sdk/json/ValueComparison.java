@@ -252,7 +252,7 @@ final class ValueComparison {
 
   /**
    * An initial value such as {@code LocalDate.now()} or {@code System.currentTimeMillis()} is equal
-   * in the copy, but not tomorrow.
+   * in the copy, but not tomorrow, and one from the environment not in another worker.
    */
   @SuppressWarnings("ReferenceEquality") // The copy shares a constant.
   private boolean isUnwrittenTime(ValueField field, Object owner, Object ownerCopy) {
@@ -262,9 +262,7 @@ final class ValueComparison {
     Object value = field.readValue(owner);
     boolean isShared = value == field.readValue(ownerCopy);
     WrittenFields writtenFields = WrittenFields.forType(owner.getClass());
-    if (value instanceof Integer
-        || value instanceof Long
-        || (value instanceof String && !isShared)) {
+    if (value != null && WrittenFields.isScalar(value) && !(value instanceof String && isShared)) {
       return !ValueFields.isZero(value)
           && !writtenFields.isWritten(owner, field)
           && !writtenFields.changesSettableProperty(ownerCopy, field);
@@ -281,8 +279,12 @@ final class ValueComparison {
   private @Nullable Difference compareJson(ValueField field, Object owner, Object ownerCopy) {
     Object value = field.readValue(owner);
     Object copy = field.readValue(ownerCopy);
-    if (field.isReadOnly() || (value == null && (copy == null || isNullWrapper(copy)))) {
+    if (field.isReadOnly()) {
       return null;
+    }
+    if (value == null && (copy == null || isNullWrapper(copy))) {
+      // A null tree and a tree of a JSON null say the same.
+      return copy == null || copy instanceof JsonNode ? null : Difference.NULL_OPTIONAL;
     }
     // An equal value needs no JSON, which a serializer can vary, as one that encrypts does.
     if (new ValueComparison(null).compareMember(value, copy, /* isFormatted= */ true) == null) {

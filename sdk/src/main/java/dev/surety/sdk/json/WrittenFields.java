@@ -1,10 +1,13 @@
 package dev.surety.sdk.json;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.BeanDescription;
 import com.fasterxml.jackson.databind.JsonSerializable;
 import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
 import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
 import dev.surety.sdk.json.ValueFields.ValueField;
+import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.time.temporal.Temporal;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -15,6 +18,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Says which fields of a class reach its JSON. It serves values that are not read back. */
@@ -26,6 +31,21 @@ final class WrittenFields {
           return new WrittenFields(type);
         }
       };
+
+  private static final Map<Class<?>, Object> ZEROS =
+      Stream.<Object>of(
+              "",
+              false,
+              (char) 0,
+              (byte) 0,
+              (short) 0,
+              0,
+              0L,
+              0f,
+              0d,
+              BigInteger.ZERO,
+              BigDecimal.ZERO)
+          .collect(Collectors.toUnmodifiableMap(Object::getClass, zero -> zero));
 
   private final boolean choosesFormat;
   private final Set<String> fieldNames = new HashSet<>();
@@ -102,19 +122,23 @@ final class WrittenFields {
             && otherAccessors.stream().anyMatch(accessor -> accessor.getValue(owner) == value));
   }
 
+  /** Returns whether {@link #changesSettableProperty} can test a field with {@code value}. */
+  static boolean isScalar(Object value) {
+    return value instanceof Enum || ZEROS.containsKey(value.getClass());
+  }
+
   /**
-   * Returns whether a property of another name depends on {@code field}, which holds an integer or
-   * a string. It changes the field of {@code copy} for the duration of the call.
+   * Returns whether a property of another name depends on {@code field}, which holds a scalar other
+   * than zero. It changes the field of {@code copy} for the duration of the call.
    */
   boolean changesSettableProperty(Object copy, ValueField field) {
     if (fieldsOfSettableProperties.contains(field)) {
       return true;
     }
     Object value = field.readValue(copy);
-    List<@Nullable Object> properties = readSettableProperties(copy);
+    List<String> properties = readSettableProperties(copy);
     try {
-      field.writeValue(
-          copy, value instanceof Long ? (Object) 0L : value instanceof Integer ? (Object) 0 : "");
+      field.writeValue(copy, value == null ? null : ZEROS.get(value.getClass()));
       if (properties.equals(readSettableProperties(copy))) {
         return false;
       }
@@ -127,8 +151,19 @@ final class WrittenFields {
     return true;
   }
 
-  private List<@Nullable Object> readSettableProperties(Object owner) {
-    return settableAccessors.stream().map(accessor -> accessor.getValue(owner)).toList();
+  /** Returns their JSON, because a getter can return a new array, which equals no other. */
+  private List<String> readSettableProperties(Object owner) {
+    return settableAccessors.stream()
+        .map(accessor -> formatProperty(accessor.getValue(owner)))
+        .toList();
+  }
+
+  private static String formatProperty(@Nullable Object value) {
+    try {
+      return DataCodec.getPayloadMapper().writeValueAsString(value);
+    } catch (JsonProcessingException needsItsOwnSerializer) {
+      return String.valueOf(value);
+    }
   }
 
   /** Returns whether a getter has the value of a field such as name_, _name or mName. */

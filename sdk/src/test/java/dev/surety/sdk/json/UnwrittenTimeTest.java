@@ -3,6 +3,7 @@ package dev.surety.sdk.json;
 import static dev.surety.sdk.json.RoundTrips.assertReadsBackEqual;
 import static dev.surety.sdk.json.RoundTrips.assertWriteIsRefused;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import com.fasterxml.jackson.annotation.JsonCreator;
@@ -10,10 +11,14 @@ import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonValue;
 import dev.surety.sdk.StateKey;
+import java.math.RoundingMode;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** A field that the JSON does not carry reads back equal today, even if a clock initializes it. */
@@ -127,6 +132,52 @@ class UnwrittenTimeTest {
   @Test
   void acceptsANumberOrTextThatAPropertyOfAnotherNameCarries() {
     assertReadsBackEqual(new Price());
+  }
+
+  static final class Quote {
+    private final double rate = EPOCH_DAY.get() / 7.0;
+    public long cents;
+  }
+
+  static final class FlaggedQuote {
+    private final boolean isTaxed = EPOCH_DAY.get() > 0;
+    public long cents;
+  }
+
+  static final class RoundedQuote {
+    private final RoundingMode mode = RoundingMode.values()[EPOCH_DAY.get() % 2];
+    public long cents;
+  }
+
+  static final class LabeledQuote {
+    private final long rate = EPOCH_DAY.get();
+    private List<String> names = List.of();
+
+    public String[] getLabels() {
+      return names.toArray(String[]::new);
+    }
+
+    public void setLabels(String[] labels) {
+      names = List.of(labels);
+    }
+  }
+
+  @Test
+  void refusesAnyScalarThatEachReaderWouldInitialize() {
+    assertWriteIsRefused(new Quote(), "field \"rate\"", "@JsonProperty");
+    assertWriteIsRefused(new FlaggedQuote(), "field \"isTaxed\"", "@JsonProperty");
+    assertWriteIsRefused(new RoundedQuote(), "field \"mode\"", "@JsonProperty");
+    assertWriteIsRefused(new LabeledQuote(), "field \"rate\"", "@JsonProperty");
+  }
+
+  @Test
+  @SuppressWarnings("NullOptional")
+  void refusesANullOptionalInData() {
+    record Patch(@Nullable Optional<String> coupon) {}
+
+    assertThatThrownBy(() -> DataCodec.encodeData("data", new Patch(null)))
+        .hasMessageContaining("field \"coupon\"")
+        .hasMessageContaining("Optional.empty()");
   }
 
   private static LocalDate getToday() {

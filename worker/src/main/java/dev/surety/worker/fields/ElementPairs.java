@@ -12,15 +12,22 @@ import java.util.Set;
 final class ElementPairs {
   private ElementPairs() {}
 
-  /** Returns the known element for each written one that is certain to be it. */
-  static Map<ValueNode, ValueNode> pairUnchangedElements(ValueNode known, ValueNode written) {
+  /**
+   * Returns the known element for each written one that is certain to be it.
+   *
+   * @param isStable whether a mutated instance is declared to be the same entity
+   */
+  static Map<ValueNode, ValueNode> pairUnchangedElements(
+      ValueNode known, ValueNode written, boolean isStable) {
     Map<ValueNode, ValueNode> knownByWritten = new HashMap<>();
     IdentityHashMap<Object, ValueNode> byInstance = new IdentityHashMap<>();
     known.elements.forEach(element -> byInstance.put(element.instance, element));
     Set<ValueNode> paired = new HashSet<>();
     for (ValueNode element : written.elements) {
       ValueNode original = byInstance.get(element.instance);
-      if (original != null && original.isSameObject(element) && paired.add(original)) {
+      if (original != null
+          && (original.isSameObject(element) || (isStable && element.instance != null))
+          && paired.add(original)) {
         knownByWritten.put(element, original);
       }
     }

@@ -27,6 +27,8 @@ final class FieldMerge {
   private record RemovedObject(ValueNode node, Location location, @Nullable ValueNode owner) {}
 
   private final ObjectIdentities identities;
+  private final ReadObjects readObjects;
+  private boolean hasConvertedValue;
   private final Deque<RemovedObject> removedObjects = new ArrayDeque<>();
 
   /** The outermost class instances that have no known counterpart, with their owners. */
@@ -35,10 +37,14 @@ final class FieldMerge {
   /** Written objects that differ from the known one at their position. */
   private final List<ValueNode> changedObjects = new ArrayList<>();
 
+  /** Those of {@link #changedObjects} that can describe another entity than the known object. */
+  private final List<ValueNode> unidentifiedObjects = new ArrayList<>();
+
   /**
    * @param convertsClasses whether an object may live on in one of any class, as in a migration
    */
-  FieldMerge(boolean convertsClasses) {
+  FieldMerge(boolean convertsClasses, ReadObjects readObjects) {
+    this.readObjects = readObjects;
     identities = new ObjectIdentities(convertsClasses);
   }
 
@@ -47,13 +53,19 @@ final class FieldMerge {
     mergeNode(known, written, root, null);
   }
 
+  /** Records that a migration has set a value without objects, which can replace any object. */
+  void recordConvertedValue() {
+    hasConvertedValue = true;
+  }
+
   /** Call this after every changed value is merged. */
   void finishMerge() {
     List<RemovedObject> unpaired = new ArrayList<>();
     while (!removedObjects.isEmpty()) {
       unpaired.addAll(pairByIdentity());
     }
-    var successors = new Successors(addedObjects.keySet(), changedObjects, identities);
+    var successors =
+        new Successors(addedObjects.keySet(), changedObjects, unidentifiedObjects, identities);
     unpaired.forEach(removed -> pairMovedObjects(removed.node, removed.location, successors));
     for (RemovedObject removed : unpaired) {
       checkRemoval(removed.node, removed.location, removed.location, successors);
@@ -68,7 +80,7 @@ final class FieldMerge {
       @Nullable ValueNode written,
       Location location,
       @Nullable ValueNode owner) {
-    if (known == null || written == null) {
+    if (known == null || written == null || readObjects.containsOtherObject(known, written)) {
       recordReplacement(known, written, location, owner);
     } else if (known.isClassInstance() && written.json.isObject()) {
       mergeObject(known, written, location, owner);
@@ -100,6 +112,9 @@ final class FieldMerge {
         identityField != null || location.isStable() || known.isSameObject(written);
     if (!isEqual) {
       changedObjects.add(written);
+      if (identities.convertsClasses() || !(isSameEntity || known.isSameInstance(written))) {
+        unidentifiedObjects.add(written);
+      }
     }
     known.unknownFields.forEach(
         (name, value) -> {
@@ -126,7 +141,8 @@ final class FieldMerge {
   private void mergeArray(
       ValueNode known, ValueNode written, Location location, @Nullable ValueNode owner) {
     known.lostElements.forEach(element -> refuseLostElement(element, location));
-    Map<ValueNode, ValueNode> knownByWritten = ElementPairs.pairUnchangedElements(known, written);
+    Map<ValueNode, ValueNode> knownByWritten =
+        ElementPairs.pairUnchangedElements(known, written, location.isStable());
     if (isEditedInPlace(known, written, knownByWritten)) {
       for (int index = 0; index < known.elements.size(); index++) {
         if (hasStablePosition(known.elements.get(index), location)) {
@@ -157,9 +173,9 @@ final class FieldMerge {
   }
 
   private static boolean hasStablePosition(ValueNode element, Location location) {
-    return location.isStable()
+    return location.hasStableIndex(0)
         || element.unknownFields.keySet().stream()
-            .anyMatch(name -> location.enterMember(element, name).isStable());
+            .anyMatch(name -> location.enterMember(element, name).hasStableIndex(1));
   }
 
   private void recordReplacement(
@@ -213,6 +229,11 @@ final class FieldMerge {
     sources.forEach(
         (key, objects) -> {
           List<ValueNode> added = targets.getOrDefault(key, List.of());
+          if (added.size() > 1) {
+            // The instance itself keeps its fields anyway, and its edited copy needs them too.
+            added =
+                added.stream().filter(each -> !objects.getFirst().node.isSameObject(each)).toList();
+          }
           if (objects.size() == 1 && added.size() == 1) {
             RemovedObject source = objects.getFirst();
             addedObjects.remove(added.getFirst());
@@ -240,13 +261,14 @@ final class FieldMerge {
    */
   private void checkRemoval(
       ValueNode known, Location location, Location outermost, Successors successors) {
-    String identityField = location.findIdentityField(known);
-    if (successors.hasMoved(known)
-        || location.isIdentifiedByKey()
+    // A migration can convert every name and every identity.
+    String identityField = identities.convertsClasses() ? null : location.findIdentityField(known);
+    if ((identityField == null && successors.hasMoved(known))
+        || (location.isIdentifiedByKey() && !identities.convertsClasses())
         || (identityField != null && !successors.containsIdentity(known, identityField))) {
       return;
     }
-    if (identityField != null || successors.containsClassOf(known)) {
+    if (identityField != null || hasConvertedValue || successors.containsClassOf(known)) {
       Map<String, String> remedies =
           identityField == null ? outermost.describeIdentities() : Map.of();
       refuseUnknownFields(
@@ -254,7 +276,7 @@ final class FieldMerge {
           location,
           field ->
               field.createFailure(
-                  "the event removes its object and adds one of that class", remedies));
+                  "the event removes its object and adds or changes one of that class", remedies));
     }
     known.visitChildren(location, (child, at) -> checkRemoval(child, at, outermost, successors));
   }

@@ -19,16 +19,24 @@ import org.jspecify.annotations.Nullable;
  * @param path the declaration that selects it, with {@code *} for a map key
  */
 record Location(Declarations declarations, List<String> names, String path) {
+  /**
+   * @param isOutdated whether release 0.3.0 stored the value for a lower version
+   */
   record Declarations(
-      String processorId, String keyName, List<FieldPath> removed, List<FieldPath> stable) {}
+      String processorId,
+      String keyName,
+      List<FieldPath> removed,
+      List<FieldPath> stable,
+      boolean isOutdated) {}
 
-  static Location createRoot(String processorId, StateKey<?> key) {
+  static Location createRoot(String processorId, StateKey<?> key, boolean isOutdated) {
     return new Location(
         new Declarations(
             processorId,
             key.name(),
             key.removedFields().stream().map(FieldPath::parseFieldPath).toList(),
-            key.stableIdentities().stream().map(FieldPath::parseObjectPath).toList()),
+            key.stableIdentities().stream().map(FieldPath::parseObjectPath).toList(),
+            isOutdated),
         List.of(),
         "");
   }
@@ -44,8 +52,23 @@ record Location(Declarations declarations, List<String> names, String path) {
     return new Location(declarations, names, path + "[]");
   }
 
+  /** Whether the unknown field here is dropped. Release 0.3.0 let a higher version drop any. */
   boolean isRemoved() {
-    return declarations.removed.stream().anyMatch(each -> each.matchesNames(names));
+    List<String> objectNames = names.subList(0, names.size() - 1);
+    return declarations.removed.stream().anyMatch(each -> each.matchesNames(names))
+        || (declarations.isOutdated
+            && declarations.stable.stream()
+                .noneMatch(each -> each.matchesNames(objectNames) || each.matchesNames(names)));
+  }
+
+  /** Whether an index identifies the element that is {@code stepCount} names above here. */
+  boolean hasStableIndex(int stepCount) {
+    return declarations.stable.stream()
+        .anyMatch(
+            each ->
+                each.identityField() == null
+                    && each.namesElements(stepCount)
+                    && each.matchesNames(names));
   }
 
   /** Whether this position alone identifies an entity. */
@@ -83,7 +106,7 @@ record Location(Declarations declarations, List<String> names, String path) {
   Map<String, String> describeIdentities() {
     boolean isElement = path.endsWith("[]");
     Map<String, String> meanings = new LinkedHashMap<>();
-    if (isElement && !isStable()) {
+    if (isElement && !hasStableIndex(0)) {
       meanings.put(path, "the list is only edited in place and appended to");
     }
     meanings.put(

@@ -17,6 +17,9 @@ record ObjectIdentities(boolean convertsClasses) {
 
   Identity getIdentity(ValueNode object, String field) {
     ValueNode member = object.members.get(field);
-    return new Identity(getBaseClass(object), field, member == null ? null : member.getContent());
+    return new Identity(
+        getBaseClass(object),
+        field,
+        member == null || member.json.isNull() ? null : member.getContent());
   }
 }

@@ -18,6 +18,12 @@ final class ReadObjects {
     known.visitChildren(location, this::addValue);
   }
 
+  /** Whether {@code written} is an unchanged object that was read, other than {@code known}. */
+  boolean containsOtherObject(ValueNode known, ValueNode written) {
+    Source source = sources.get(written.instance);
+    return source != null && source.node.isSameObject(written) && !known.isSameObject(written);
+  }
+
   /** Gives each unchanged instance in {@code written} the unknown fields that it still lacks. */
   void copyFields(ValueNode written, Location location) {
     Source source = sources.get(written.instance);

@@ -27,10 +27,12 @@ final class Successors {
 
   /**
    * @param changedObjects those that differ from the known object at their position
+   * @param unidentifiedObjects those of them that can describe another entity than that object
    */
   Successors(
       Collection<ValueNode> outermostAdded,
       List<ValueNode> changedObjects,
+      List<ValueNode> unidentifiedObjects,
       ObjectIdentities identities) {
     this.identities = identities;
     this.changedObjects = changedObjects;
@@ -39,6 +41,8 @@ final class Successors {
       addedCounts.merge(identities.getBaseClass(added), 1, Integer::sum);
       addedByInstance.computeIfAbsent(added.instance, unused -> new ArrayList<>()).add(added);
     }
+    unidentifiedObjects.forEach(
+        each -> addedCounts.merge(identities.getBaseClass(each), 1, Integer::sum));
     changedObjects.forEach(changed -> changedContents.add(getContent(changed)));
   }
 
@@ -65,18 +69,20 @@ final class Successors {
     return movedObjects.contains(known);
   }
 
+  /** Whether an object of its class has its value in {@code field}, or has none there. */
   boolean containsIdentity(ValueNode known, String field) {
-    return identitiesByField
-        .computeIfAbsent(
+    Set<Identity> written =
+        identitiesByField.computeIfAbsent(
             field,
             unused ->
                 Stream.concat(addedObjects.stream(), changedObjects.stream())
                     .map(object -> identities.getIdentity(object, field))
-                    .collect(Collectors.toSet()))
-        .contains(identities.getIdentity(known, field));
+                    .collect(Collectors.toSet()));
+    return written.contains(identities.getIdentity(known, field))
+        || written.contains(new Identity(identities.getBaseClass(known), field, null));
   }
 
-  /** Whether an object of its class was added, or another one has changed to its content. */
+  /** Whether an object of its class was added or replaced, or has changed to its content. */
   boolean containsClassOf(ValueNode known) {
     return addedCounts.getOrDefault(identities.getBaseClass(known), 0) > 0
         || changedContents.contains(getContent(known));

@@ -57,7 +57,7 @@ public final class UnknownFields {
   public <T> T decodeStoredValue(StateKey<T> key, StateEntry entry) {
     byte[] json = entry.getValueJson().toByteArray();
     StateCodec codec = StateCodec.forType(key.type());
-    if (!mayHaveUnknownFields(entry) || !(isMigration || codec.mayLackFields())) {
+    if (!mayHaveUnknownFields(key, entry) || !(isMigration || codec.mayLackFields())) {
       return key.decodeValue(json);
     }
     T value = (T) codec.decodeCompleteValue(json);
@@ -105,32 +105,35 @@ public final class UnknownFields {
     if (!hasUnknownFields(changes, findStoredEntry)) {
       return Map.of();
     }
-    var merge = new FieldMerge(/* convertsClasses= */ isMigration);
+    var readObjects = new ReadObjects();
+    for (Read read : reads.values()) {
+      if (read.known != null) {
+        readObjects.addValue(
+            read.known, createRoot(read.key, findStoredEntry.apply(read.key.name())));
+      }
+    }
+    var merge = new FieldMerge(/* convertsClasses= */ isMigration, readObjects);
     Map<String, ValueNode> writtenNodes = new LinkedHashMap<>();
     for (StateEntry change : changes.values()) {
       Write write = writes.get(change.getKey());
       if (write != null) {
         ValueNode written = traceChange(write, change);
-        ValueNode known =
-            traceStoredValue(write.key, findStoredEntry.apply(change.getKey()), written);
-        merge.mergeValue(known, written, createRoot(write.key));
+        StateEntry entry = findStoredEntry.apply(change.getKey());
+        merge.mergeValue(
+            traceStoredValue(write.key, entry, written), written, createRoot(write.key, entry));
         if (written != null) {
           writtenNodes.put(change.getKey(), written);
         }
+      } else if (isMigration && originals != null && !change.getValueJson().isEmpty()) {
+        merge.recordConvertedValue();
       }
     }
     merge.finishMerge();
-    var readObjects = new ReadObjects();
-    for (Read read : reads.values()) {
-      if (read.known != null) {
-        readObjects.addValue(read.known, createRoot(read.key));
-      }
-    }
     Map<String, ByteString> merged = new HashMap<>();
     writtenNodes.forEach(
         (name, written) -> {
           StateKey<?> key = requireNonNull(writes.get(name)).key;
-          readObjects.copyFields(written, createRoot(key));
+          readObjects.copyFields(written, createRoot(key, null));
           Location keptField = written.findKeptField();
           if (keptField != null) {
             merged.put(name, encodeMergedValue(key, written, keptField));
@@ -162,7 +165,7 @@ public final class UnknownFields {
     for (Write write : writes.values()) {
       StateEntry change = changes.get(write.key.name());
       StateEntry entry = findStoredEntry.apply(write.key.name());
-      if (change != null && entry != null && mayHaveUnknownFields(entry)) {
+      if (change != null && entry != null && mayHaveUnknownFields(write.key, entry)) {
         Read read = findRead(write.key);
         if (read != null ? read.known != null : lacksStoredField(write.key, entry)) {
           return true;
@@ -224,7 +227,7 @@ public final class UnknownFields {
     if (read != null && read.known != null) {
       return read.known;
     }
-    boolean isComplete = read != null || !mayHaveUnknownFields(entry);
+    boolean isComplete = read != null || !mayHaveUnknownFields(key, entry);
     byte[] json = entry.getValueJson().toByteArray();
     ValueNode known;
     try {
@@ -254,17 +257,27 @@ public final class UnknownFields {
     throw failure;
   }
 
-  /** Release 0.3.0 marked each entry with its writer, and let a higher version drop any field. */
-  private boolean mayHaveUnknownFields(StateEntry entry) {
-    return !entry.hasWriterVersion() || entry.getWriterVersion() >= definition.getVersion();
+  private boolean mayHaveUnknownFields(StateKey<?> key, StateEntry entry) {
+    return !isOutdated(entry) || !applyOptions(key).stableIdentities().isEmpty();
   }
 
-  private Location createRoot(StateKey<?> key) {
+  /** Release 0.3.0 marked each entry with its writer, and let a higher version drop any field. */
+  private boolean isOutdated(@Nullable StateEntry entry) {
+    return entry != null
+        && entry.hasWriterVersion()
+        && entry.getWriterVersion() < definition.getVersion();
+  }
+
+  private Location createRoot(StateKey<?> key, @Nullable StateEntry entry) {
+    return Location.createRoot(definition.getId(), applyOptions(key), isOutdated(entry));
+  }
+
+  private StateKey<?> applyOptions(StateKey<?> key) {
     StateKey<?> declared = key;
     for (FieldOption option : options) {
       declared = option.applyToKey(declared);
     }
-    return Location.createRoot(definition.getId(), declared);
+    return declared;
   }
 
   private ValueNode traceValue(StateKey<?> key, Object value) {

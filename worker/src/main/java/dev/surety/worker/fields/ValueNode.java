@@ -116,7 +116,11 @@ final class ValueNode {
 
   /** Whether the code has passed on this very object, unchanged. */
   boolean isSameObject(ValueNode other) {
-    return instance != null && instance == other.instance && hasEqualContent(other);
+    return isSameInstance(other) && hasEqualContent(other);
+  }
+
+  boolean isSameInstance(ValueNode other) {
+    return instance != null && instance == other.instance;
   }
 
   Collection<ValueNode> getChildren() {

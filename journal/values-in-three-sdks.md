@@ -1,0 +1,28 @@
+# Values and unknown fields in three SDKs
+
+## The problem
+
+The rules were written three times. Python and TypeScript gave each object a flat identity made of its position, and compared spellings. Java paired objects recursively.
+Testers showed 21 bugs in them, most of which Java did not have.
+
+## The decision
+
+`sdks/value-cases.json` states the rules as data, and each SDK's tests run all of it. Python and TypeScript now have Java's design: trace the decoded value, align it with the stored JSON,
+merge by instance or declared identity, and read the result back. Where the three differed, the stricter rule or the one without a guess won, so Java changed too.
+
+| Question | Chosen | Options that lost |
+|---|---|---|
+| Is an index an identity under `""` or `items`? | No, only with `[]` | Java's test for a shifted list. It cannot see that a list of one element was replaced |
+| An unchanged instance moves to a stable position | It keeps its own fields, as newer code with the same source would | Java gave it the fields of that position |
+| A field that a validator reads, and the type does not write | Fail, until it is declared as removed | Dropping it as an alias. The experiment that finds it costs a decoding for each field, and batching fields would drop one on a guess |
+| How to find such a field | Replace the kept fields by `[[{}]]`, and see whether the value becomes invalid | Removing them and comparing the results. A default from a clock differs between any two decodings |
+| The type of a TypeScript object | Its Zod schema, or its path. A shared field name only makes an event fail | Equal field names. An order and an invoice can have the same |
+| Zod's shared defaults | Record the objects of each schema's defaults, and copy only those | Copying every plain object of the result, which was built first. It breaks `===` with a constant that a codec returns |
+| Python's `bytes` | Refuse only a text that can be Base64 | Refusing every undeclared field, which would stop programs whose stored text can only be UTF-8 |
+| Python's event data | Require every field in the JSON, and also read it back | Only reading back. A class that is only written, as with `serialization_alias`, has no copy. Only the fields: a `Refund` with the fields of a `Charge` is read as one |
+
+## What remains
+
+- A changed object without a declaration still drops an unknown null, as the protocol allows.
+- A declaration is trusted. If code copies every element of a list that is declared with `[]`, and shifts it without shrinking it, nothing shows the shift.
+- pydantic cannot read the negative durations that Java writes, such as `PT-1H-30M`. The event fails.
