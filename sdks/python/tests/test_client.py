@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import sys
 from datetime import timedelta
 
 import google_crc32c
@@ -83,3 +84,79 @@ async def test_a_tail_discards_a_truncated_event_and_resumes_after_the_last_whol
         tail = client.tail("stream")
         assert [(await anext(tail)).offset for _ in range(2)] == [0, 1]
         await tail.aclose()
+
+
+@pytest.mark.parametrize(("statuses", "sent_count"), [([401], 1), ([403], 1), ([503, 409, 409], 3)])
+async def test_no_append_overtakes_one_that_was_not_refused_for_its_content(statuses, sent_count):
+    requests = []
+
+    async def handle_request(request):
+        requests.append(request)
+        if len(requests) <= len(statuses):
+            return create_problem(statuses[len(requests) - 1])
+        return web.json_response({"results": [{"status": 200, "offsets": [0]}]})
+
+    async with connect_client(handle_request, token="token") as client:
+        results = await asyncio.gather(*(client.append("stream", EVENT) for _ in range(3)), return_exceptions=True)
+    assert [type(it) for it in results] == [SuretyError] * 3
+    assert len(requests) == sent_count
+
+
+async def test_a_malformed_result_fails_the_append():
+    async def handle_request(request):
+        return web.json_response({"results": [{}]})
+
+    async with asyncio.timeout(60), connect_client(handle_request, token="token") as client:
+        with pytest.raises(SuretyError) as raised:
+            await client.append("stream", EVENT)
+    assert raised.value.may_have_taken_effect
+
+
+OWNER_SCRIPT = """
+import asyncio, os, sys
+from surety.client import NewEvent, SuretyClient
+
+client, loop = SuretyClient([sys.argv[1]], token="token"), asyncio.new_event_loop()
+
+def append_event(run):
+    try:
+        print(run(asyncio.wait_for(client.append("stream", NewEvent(id="1", type="note")), 10)), flush=True)
+    except RuntimeError as error:
+        print(error, flush=True)
+
+append_event(loop.run_until_complete)
+if sys.argv[2] == "another event loop":
+    append_event(asyncio.run)
+elif child_id := os.fork():
+    os.waitpid(child_id, 0)
+else:
+    append_event(loop.run_until_complete)
+    loop.run_until_complete(client.close())
+    os._exit(0)
+append_event(loop.run_until_complete)
+loop.run_until_complete(client.close())
+"""
+
+
+@pytest.mark.parametrize("cause", ["a fork", "another event loop"])
+async def test_a_client_refuses_another_process_or_event_loop_and_still_serves_its_own(cause):
+    async def handle_request(request):
+        return web.json_response({"results": [{"status": 200, "offsets": [5]}]})
+
+    async with RawTestServer(handle_request) as server:
+        arguments = ("-c", OWNER_SCRIPT, str(server.make_url("")), cause)
+        process = await asyncio.create_subprocess_exec(sys.executable, *arguments, stdout=asyncio.subprocess.PIPE)
+        first, second, third = (await process.communicate())[0].decode().splitlines()
+    assert (first, third) == ("5", "5")
+    assert cause in second
+
+
+async def test_a_page_is_readable_whatever_one_of_its_events_holds():
+    async def handle_request(request):
+        record = '{"offset":0,"committed_at":"2030-01-01T00:00:00Z","event":{"id":"a","type":"note","data":%s}}'
+        records = ",".join(record % data for data in (r'"\ud83d"', "1e99999999999999999999"))
+        return web.Response(text=f'{{"records":[{records}],"next_offset":2,"end_offset":2}}')
+
+    async with connect_client(handle_request, token="token") as client:
+        text, number = (await client.read("stream")).events
+    assert (text.data, number.data_bytes) == ("\ud83d", b"1e99999999999999999999")

@@ -10,7 +10,7 @@ from surety._protocol import NodeMessage, WorkerMessage
 from surety._worker.frames import FrameReader, encode_frame
 
 SCRIPT = """
-import asyncio, contextlib, time
+import asyncio, contextlib, multiprocessing, time
 from surety import StateKey, processor, run_worker
 
 @processor(id="test", start="latest")
@@ -19,6 +19,18 @@ async def handle_event(event, context):
     if event.type == "block":
         await asyncio.sleep(0)
         time.sleep(3600)
+    elif event.type == "hang":
+        await asyncio.gather(*(asyncio.to_thread(time.sleep, 3600) for _ in range(32)))
+    elif event.type == "terminate":
+        child = multiprocessing.get_context("fork").Process(target=time.sleep, args=[60], daemon=True)
+        child.start()
+        child.terminate()
+        await asyncio.to_thread(child.join, 20)
+        is_alive = child.is_alive()
+        child.kill()
+        assert not is_alive
+    else:
+        await asyncio.to_thread(time.sleep, 0)
 
 @contextlib.asynccontextmanager
 async def open_pool():
@@ -84,6 +96,30 @@ async def test_an_event_that_blocks_after_an_await_fails_with_its_stack(tmp_path
             assert result.endangers_worker
             assert "time.sleep(3600)" in result.error
             assert await process.wait() == 1
+
+
+async def run_event(node, event_type):
+    events = [{"offset": 0, "event": {"type": event_type}}]
+    delivery = {"processor_id": "test", "stream": event_type, "epoch": 7, "state_included": True, "events": events}
+    node.send_message(deliveries=[delivery])
+    return (await node.receive_field("results"))[0]
+
+
+async def test_the_threads_of_a_timed_out_event_delay_no_other(tmp_path):
+    async with start_worker(tmp_path, "--event-timeout=2s") as (_, node, _):
+        assert "TimeoutError" in (await run_event(node, "hang")).error
+        # On busy cores, an attempt can time out.
+        assert "" in [(await run_event(node, "other")).error for _ in range(5)]
+
+
+async def test_a_forked_child_ends_at_sigterm(tmp_path):
+    async with start_worker(tmp_path) as (_, node, _):
+        assert (await run_event(node, "terminate")).error == ""
+
+
+async def test_the_node_is_asked_to_keep_the_connection_while_an_event_may_hold_the_interpreter_lock(tmp_path):
+    async with start_worker(tmp_path, "--event-timeout=40s") as (_, _, hello):
+        assert hello.max_silence_ms == 40_000
 
 
 async def test_a_drain_closes_the_lifespan(tmp_path):

@@ -57,6 +57,18 @@ test('concurrent appends share a request, and close waits for it', async (contex
   await assert.rejects(client.append('stream', createEvent(0)), /closed/);
 });
 
+for (const statuses of [[401], [403], [503, 409, 409]]) {
+  test(`no append overtakes one that has failed with ${statuses}`, async (context) => {
+    const { client, bodies } = await createClient(context, [...statuses.map(refuseWith), acceptAppends]);
+    const results = await Promise.allSettled([0, 1, 2].map((id) => client.append('stream', createEvent(id))));
+    assert.deepEqual(
+      results.map((result) => result.status),
+      Array(3).fill('rejected'),
+    );
+    assert.equal(bodies.length, statuses.length);
+  });
+}
+
 test('an append is repeated with the same bytes after each kind of failure', async (context) => {
   const failures: Handler[] = [
     refuseWith(503),

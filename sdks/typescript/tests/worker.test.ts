@@ -1,16 +1,18 @@
 /** What the conformance suite cannot test, because it is specific to this worker. */
 
 import assert from 'node:assert/strict';
-import { spawn } from 'node:child_process';
+import { spawn, spawnSync } from 'node:child_process';
 import { once } from 'node:events';
 import { mkdirSync, mkdtempSync, rmSync, writeFileSync } from 'node:fs';
 import type { Socket } from 'node:net';
 import { tmpdir } from 'node:os';
 import { dirname, join } from 'node:path';
-import { test } from 'node:test';
+import { type TestContext, test } from 'node:test';
 import { parseWorkerOptions } from '@surety/sdk';
 import { surety } from '../generated/protocol.js';
 import { computeCrc32c } from '../src/crc32c.ts';
+import { HostRunner } from '../src/host/host-runner.ts';
+import { StateCache } from '../src/host/host-state.ts';
 import { hashPackage } from '../src/worker/build-hash.ts';
 import { encodeFrame, FrameReader } from '../src/worker/frames.ts';
 import { startServer, stopProcess, waitUntilPasses } from './cluster.ts';
@@ -113,4 +115,82 @@ test('while a handler blocks, the worker answers health checks and declines what
     assert.equal((await fetch(`${health.url}/health/ready`)).status, 200);
   });
   assert(results.every((result) => result.declined));
+});
+
+function createDelivery(epoch: number, stream = `${epoch}`): surety.Delivery.$Properties {
+  return { epoch, stream, processorId: 'test', events: [{ event: { type: 'request' } }], stateIncluded: true };
+}
+
+/** Starts a worker with the handler `source`, and a node that sends it `deliveryCount` deliveries. */
+async function startBusyWorker(
+  context: TestContext,
+  source: string,
+  deliveryCount: number,
+  eventTimeoutMs: number,
+  prefix: string[] = [],
+) {
+  const node = await startServer(() => {});
+  const options = { nodes: [node.url], token: 'test', buildId: 'test', eventTimeoutMs };
+  const script = `
+    import { runWorker } from '@surety/sdk';
+    ${source}
+    await runWorker([{ id: 'test', start: 'latest', process: handleEvent }], ${JSON.stringify(options)});`;
+  const [command, ...parameters] = [...prefix, process.execPath, '--input-type=module', '--eval', script];
+  const worker = spawn(command as string, parameters, { stdio: ['ignore', 'inherit', 'inherit'] });
+  context.after(async () => {
+    await stopProcess(worker, 'SIGKILL');
+    node.server.close();
+  });
+  node.server.on('upgrade', (_, socket: Socket) => {
+    socket.write(
+      'HTTP/1.1 101 OK\r\nConnection: Upgrade\r\nUpgrade: surety-worker\r\nSurety-Node-Id: 1\r\nSurety-Feature-Version: 3\r\n\r\n',
+    );
+    const deliveries = Array.from({ length: deliveryCount }, (_, index) => createDelivery(index + 1));
+    socket.on('error', () => {}).on('end', () => socket.destroy());
+    socket.on('data', () => {
+      socket.write(encodeFrame([surety.NodeMessage.encode({ deliveries: deliveries.splice(0) }).finish()], true));
+    });
+  });
+  return worker;
+}
+
+test('a timer runs between the deliveries of a backlog', async (context) => {
+  // The exit code is the number of events from the start of a timer to its callback.
+  const source = `
+    let count = 0;
+    function handleEvent() {
+      if (count++ === 0) setTimeout(() => process.exit(count), 1);
+      Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 10);
+    }`;
+  const [exitCode] = await once(await startBusyWorker(context, source, 100, 600_000), 'exit');
+  assert(exitCode >= 1 && exitCode <= 3, `the timer ran after ${exitCode} events`);
+});
+
+const NAMESPACE_OPTIONS = ['--user', '--map-root-user', '--pid', '--fork', '--kill-child'];
+const skip = spawnSync('unshare', [...NAMESPACE_OPTIONS, 'true']).status !== 0 && 'unshare creates no PID namespace';
+
+test('a blocked worker exits as process 1 of its container', { skip, timeout: 60_000 }, async (context) => {
+  const source = 'function handleEvent() { for (;;); }';
+  const worker = await startBusyWorker(context, source, 1, 500, ['unshare', ...NAMESPACE_OPTIONS]);
+  assert.equal((await once(worker, 'exit'))[0], 1);
+});
+
+test('a host whose calls hang fails plainly, starts few further calls, and continues when they end', async (context) => {
+  context.mock.method(performance, 'now', () => 0);
+  let endOutage = () => {};
+  const outage = new Promise<void>((resolve) => {
+    endOutage = resolve;
+  });
+  const handler = context.mock.fn(() => outage);
+  const runner = new HostRunner([{ id: 'test', start: 'latest', process: handler }], new StateCache(0), 10);
+  const bytes = surety.Delivery.encode(createDelivery(1)).finish();
+  for (let count = 0; count < 6; count++) {
+    const { error, endangersWorker } = await runner.runDelivery(surety.Delivery.decode(bytes));
+    assert.match(error ?? '', /TimeoutError/);
+    assert(!endangersWorker);
+  }
+  assert.equal(handler.mock.callCount(), 3);
+  endOutage();
+  await outage;
+  assert.equal((await runner.runDelivery(surety.Delivery.decode(bytes))).processedCount, 1);
 });

@@ -6,6 +6,8 @@ const MAX_RECENT_REQUEST_COUNT = 6;
 /** An older request no longer counts, so that an unavailable partition does not stop the others. */
 const RECENT_MS = 100;
 const MAX_REQUEST_COUNT = 256;
+/** They concern the events themselves, so later ones may be stored. */
+const CONTENT_STATUSES = [400, 409, 413];
 const MAX_STREAM_COUNT = 1000;
 const MAX_EVENT_COUNT = 2000;
 const MAX_BODY_LENGTH = 512 << 10;
@@ -196,14 +198,15 @@ export class AppendBatcher {
       setTimeout(() => this.#releaseQueue(queue), delayMs);
       return;
     }
-    if (error.isRetryable) {
-      // Storing the later appends would reverse their order.
-      for (; queue.first; queue.first = queue.first.next) this.#rejectAppend(queue.first, error);
-    } else if (mayBeOfOtherStream || appends.length > 1) {
+    const isContentRefused = CONTENT_STATUSES.includes(error.status) && !error.isRetryable;
+    if ((mayBeOfOtherStream && !error.isRetryable) || (isContentRefused && appends.length > 1)) {
       for (const append of appends) append.isAlone = true;
-    } else if (queue.first) {
+    } else if (isContentRefused && queue.first && !queue.first.retries?.mayHaveTakenEffect) {
       this.#rejectAppend(queue.first, error);
       queue.first = queue.first.next;
+    } else {
+      // Storing the later appends would reverse their order.
+      for (; queue.first; queue.first = queue.first.next) this.#rejectAppend(queue.first, error);
     }
     this.#releaseQueue(queue);
   }

@@ -50,6 +50,10 @@ export class RetryState {
     this.#timeoutMs = timeoutMs;
   }
 
+  get mayHaveTakenEffect(): boolean {
+    return this.#mayHaveTakenEffect;
+  }
+
   /** Records a failure. Returns the delay before the next attempt, or undefined if there is none. */
   recordFailure(error: SuretyError): number | undefined {
     this.#mayHaveTakenEffect ||= error.mayHaveTakenEffect;

@@ -19,6 +19,8 @@ export const FEATURE_VERSION = 3;
 const MAX_OUTPUT_BYTES = 16 << 20;
 const MAX_OUTPUT_COUNT = 10_000;
 const MAX_RUN_TIME_MS = 50;
+/** A host with this many timed-out calls that still run starts further ones ever more rarely. */
+const MAX_ABANDONED_CALL_COUNT = 3;
 const MAX_ERROR_LENGTH = 4096;
 const START_POSITIONS = {
   earliest: surety.StartPosition.START_POSITION_EARLIEST,
@@ -52,7 +54,6 @@ interface EventCall {
 
 class EventTimeoutError extends Error {
   override name = 'TimeoutError';
-  endangersWorker = false;
 }
 
 /** Runs deliveries. The caller runs at most one at a time for each host. */
@@ -60,8 +61,8 @@ export class HostRunner {
   readonly #processors = new Map<string, Processor>();
   readonly #cache: StateCache;
   readonly #eventTimeoutMs: number;
-  /** By host id, the calls that have timed out and still run. */
-  readonly #abandonedCounts = new Map<string, number>();
+  /** By host id, the calls that have timed out and still run, and the time of the last timeout. */
+  readonly #abandonedCalls = new Map<string, { count: number; timeMs: number }>();
 
   constructor(processors: readonly Processor[], cache: StateCache, eventTimeoutMs: number) {
     if (!Array.isArray(processors) || processors.length === 0) {
@@ -108,6 +109,7 @@ export class HostRunner {
     let byteCount = 0;
     let itemCount = 0;
     try {
+      if (this.#abandonedCalls.size > 0) this.#limitAbandonedCalls(delivery);
       for (let nowMs = startMs; index < delivery.events.length; nowMs = performance.now()) {
         if (itemCount >= MAX_OUTPUT_COUNT || nowMs - startMs >= MAX_RUN_TIME_MS) break;
         const call = { delivery, index, observer, deadlineMs: nowMs + this.#eventTimeoutMs };
@@ -129,7 +131,6 @@ export class HostRunner {
       }
     } catch (error) {
       result.error = describeError(error);
-      result.endangersWorker = error instanceof EventTimeoutError && error.endangersWorker;
     }
     this.#cache.putState(delivery, state, index);
     result.processedCount = index;
@@ -188,16 +189,26 @@ export class HostRunner {
     });
   }
 
+  /** A promise cannot be cancelled. A plain failure is retried, so the host continues when an outage ends. */
+  #limitAbandonedCalls(delivery: surety.Delivery): void {
+    const calls = this.#abandonedCalls.get(formatHostId(delivery));
+    if (!calls || calls.count < MAX_ABANDONED_CALL_COUNT) return;
+    // The pending calls may never end, so the delay only doubles with each.
+    if (performance.now() < calls.timeMs + this.#eventTimeoutMs * 2 ** (calls.count - 1)) {
+      throw new EventTimeoutError(
+        `${calls.count} earlier calls have exceeded the timeout of ${this.#eventTimeoutMs} ms and still run, ` +
+          'so the event was not started. End a call when context.signal is aborted',
+      );
+    }
+  }
+
   #abandonCall(call: EventCall, context: StateTransaction, pending: Promise<unknown>): Error {
     const hostId = formatHostId(call.delivery);
-    const counts = this.#abandonedCounts;
     const error = new EventTimeoutError(`the event has exceeded its timeout of ${this.#eventTimeoutMs} ms`);
-    error.endangersWorker = counts.has(hostId);
-    counts.set(hostId, (counts.get(hostId) ?? 0) + 1);
+    const calls = this.#abandonedCalls.get(hostId) ?? { count: 0, timeMs: 0 };
+    this.#abandonedCalls.set(hostId, Object.assign(calls, { count: calls.count + 1, timeMs: performance.now() }));
     const removeCall = () => {
-      const count = (counts.get(hostId) as number) - 1;
-      if (count === 0) counts.delete(hostId);
-      else counts.set(hostId, count);
+      if (--calls.count === 0) this.#abandonedCalls.delete(hostId);
     };
     pending.then(removeCall, removeCall);
     context.abort(error);

@@ -1,6 +1,7 @@
 /** The entry point of the I/O thread. The build bundles it into a string, which survives a user's bundler. */
 
 import { createServer } from 'node:http';
+import { Session } from 'node:inspector';
 import { type MessagePort, parentPort, workerData } from 'node:worker_threads';
 import { surety } from '../../generated/protocol.js';
 import {
@@ -80,12 +81,21 @@ port.on('message', (message: IoThreadInput) => {
   scheduler.startTasks();
 });
 
+let isLive = true;
+
 /** Nothing else can stop a loop on the main thread. If its event is unknown, the nodes find it by isolation. */
 function exitAfterStall(): void {
   const error = `a handler has blocked the event loop for longer than the event timeout of ${data.eventTimeoutMs} ms`;
   const exit = () => {
+    if (!isLive) return;
+    isLive = false;
     writeFinalLog(`Exiting, because ${error}`);
     process.kill(process.pid, 'SIGKILL');
+    // Process 1 of a container ignores its own SIGKILL. The inspector interrupts JavaScript, but no native call.
+    connections.closeSessions();
+    const session = new Session();
+    session.connectToMainThread();
+    session.post('Runtime.evaluate', { expression: 'process.reallyExit(1)' });
   };
   scheduler.failTask(memory.getCallerId(), error, exit);
   setTimeout(exit, FINAL_WRITE_TIMEOUT_MS);
@@ -109,7 +119,8 @@ const ticker = setInterval(() => {
 if (data.healthAddress) {
   createServer((request, response) => {
     const path = request.url?.split('?')[0];
+    const liveStatus = isLive ? 200 : 503;
     const readyStatus = connections.isReady ? 200 : 503;
-    response.writeHead(path === '/health/live' ? 200 : path === '/health/ready' ? readyStatus : 404).end();
+    response.writeHead(path === '/health/live' ? liveStatus : path === '/health/ready' ? readyStatus : 404).end();
   }).listen(data.healthAddress);
 }

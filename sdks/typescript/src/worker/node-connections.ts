@@ -54,6 +54,12 @@ export class NodeConnections {
     this.#finishDraining();
   }
 
+  /** Ends the connections without a drain, and dials no others. */
+  closeSessions(): void {
+    this.#isDraining = true;
+    for (const session of this.#sessions.values()) session.close();
+  }
+
   #finishDraining(): void {
     if (this.#isDraining && this.#sessions.size === 0) this.#listener.handleFinished(undefined);
   }

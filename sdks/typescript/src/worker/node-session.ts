@@ -67,6 +67,10 @@ export class NodeSession implements ResultSink {
     return !this.#socket.destroyed;
   }
 
+  close(): void {
+    this.#socket.destroy();
+  }
+
   sendMessage(message: surety.WorkerMessage.$Properties, onWritten?: () => void): void {
     this.#queuedParts.push(surety.WorkerMessage.encode(message).finish());
     if (onWritten) this.#writeCallbacks.push(onWritten);

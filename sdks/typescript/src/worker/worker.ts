@@ -31,6 +31,8 @@ const PROPERTIES = [
   'buildId',
 ];
 const MAX_EVENT_TIMEOUT_MS = 24 * 3_600_000;
+/** How long one iteration of the event loop starts deliveries. */
+const MAX_START_TIME_MS = 5;
 
 export interface Worker {
   /** Resolves when a node has accepted the worker. Rejects if the worker finishes first. */
@@ -87,6 +89,8 @@ class MainThreadWorker implements Worker {
   readonly #thread: Thread;
   readonly #resultTaskIds: number[] = [];
   readonly #results: Uint8Array[] = [];
+  /** By task id, in the order of arrival. */
+  readonly #offers = new Map<number, { bytes: Buffer; arrivalMs: number }>();
   #isDraining = false;
 
   constructor(processors: readonly Processor[], options: WorkerOptions) {
@@ -117,7 +121,7 @@ class MainThreadWorker implements Worker {
     this.finished = new Promise<void>((resolve, reject) => {
       this.#thread.on('error', reject);
       this.#thread.on('message', (message: MainThreadInput) => {
-        if (message.type === 'deliveries') this.#startDeliveries(message.batch, message.arrivalTimesMs);
+        if (message.type === 'deliveries') this.#queueOffers(message.batch, message.arrivalTimesMs);
         else if (message.type === 'ready') setReady();
         else if (message.error === undefined) resolve();
         else reject(new Error(message.error));
@@ -141,13 +145,23 @@ class MainThreadWorker implements Worker {
     return this.finished;
   }
 
-  #startDeliveries(batch: Batch, arrivalTimesMs: number[]): void {
-    // Node.js handles up to 1,000 messages before it runs an immediate callback.
-    this.#flushResults();
+  /** Node.js handles up to 1,000 messages before it runs a timer or an I/O callback, so none starts a delivery. */
+  #queueOffers(batch: Batch, arrivalTimesMs: number[]): void {
+    if (this.#offers.size === 0) setImmediate(() => this.#startDeliveries());
     for (const [index, bytes] of splitBatch(batch).entries()) {
-      const taskId = batch.taskIds[index] as number;
-      if (this.#memory.claimOffer(taskId)) void this.#runDelivery(taskId, bytes, arrivalTimesMs[index] as number);
+      this.#offers.set(batch.taskIds[index] as number, { bytes, arrivalMs: arrivalTimesMs[index] as number });
     }
+  }
+
+  #startDeliveries(): void {
+    this.#flushResults();
+    const endMs = performance.now() + MAX_START_TIME_MS;
+    for (const [taskId, { bytes, arrivalMs }] of this.#offers) {
+      this.#offers.delete(taskId);
+      if (this.#memory.claimOffer(taskId)) void this.#runDelivery(taskId, bytes, arrivalMs);
+      if (performance.now() >= endMs) break;
+    }
+    if (this.#offers.size > 0) setImmediate(() => this.#startDeliveries());
   }
 
   async #runDelivery(taskId: number, bytes: Buffer, arrivalMs: number): Promise<void> {

@@ -16,6 +16,7 @@ from typing import NoReturn
 
 from surety._processor import Processor
 from surety._worker.connections import WorkerRefusedError
+from surety._worker.thread_pool import ThreadPool
 from surety._worker.worker import Worker
 
 _TIME_UNITS = {
@@ -62,6 +63,8 @@ def run_worker(
 
         signal.signal(signal.SIGTERM, handle_signal)
         signal.signal(signal.SIGINT, handle_signal)
+        _restore_signals_in_children()
+        asyncio.get_running_loop().set_default_executor(ThreadPool())
         async with lifespan():
             await worker.run()
 
@@ -75,6 +78,27 @@ def run_worker(
     exit_timer.daemon = True
     exit_timer.start()
     sys.exit(status)
+
+
+def _restore_signals_in_children() -> None:
+    """A forked child has no worker to drain. Signals are blocked until then, as Python would discard them."""
+    forking_thread = threading.local()
+
+    def block_signals() -> None:
+        forking_thread.mask = signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM, signal.SIGINT])
+
+    def unblock_signals() -> None:
+        signal.pthread_sigmask(signal.SIG_SETMASK, forking_thread.mask)
+
+    def restore_signals() -> None:
+        if os.getppid() == process_id:
+            signal.signal(signal.SIGTERM, signal.SIG_DFL)
+            signal.signal(signal.SIGINT, signal.default_int_handler)
+        unblock_signals()
+
+    process_id = os.getpid()
+    if hasattr(os, "register_at_fork"):
+        os.register_at_fork(before=block_signals, after_in_parent=unblock_signals, after_in_child=restore_signals)
 
 
 def _create_parser() -> argparse.ArgumentParser:

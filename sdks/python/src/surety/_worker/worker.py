@@ -13,6 +13,7 @@ from surety._validation import convert_duration, require_integer
 from surety._worker.build_hash import compute_build_hash
 from surety._worker.io_thread import PROGRESS_SECONDS, IoThread
 from surety._worker.scheduler import Job
+from surety._worker.thread_pool import ThreadPool
 
 
 class Worker:
@@ -54,6 +55,8 @@ class Worker:
         modules = {(it.func if isinstance(it, functools.partial) else it).__module__ for it in handlers}
         build_hash = compute_build_hash(build_id, sorted(modules))
         self._hello = self._runner.create_hello(lambda _: build_hash)
+        # Native code can keep the interpreter lock, and so the heartbeats, for as long as its event may take.
+        self._hello.max_silence_ms = min(convert_duration(event_timeout, "event_timeout"), 2**31 - 1)
         self._owns_process = False
         self._accepted = asyncio.Event()
         self._is_draining = False
@@ -69,6 +72,10 @@ class Worker:
         """
         if self._io_thread:
             raise RuntimeError("a Worker runs only once")
+        loop = asyncio.get_running_loop()
+        # An executor that the application has set or used stays.
+        if getattr(loop, "_default_executor", True) is None:
+            loop.set_default_executor(ThreadPool())
         io_thread = IoThread(self._endpoints, self._hello, self._runner, self._start_jobs, self._accepted.set)
         self._io_thread = io_thread
         finished = io_thread.start_thread(self._health_address, self._owns_process)

@@ -17,6 +17,8 @@ _MAX_REQUEST_COUNT = 256
 _MAX_STREAM_COUNT = 1000
 _MAX_EVENT_COUNT = 2000
 _MAX_BODY_BYTES = 512 << 10
+# They concern the events themselves, so later ones may be stored.
+_CONTENT_STATUSES = (400, 409, 413)
 
 
 @dataclass(slots=True)
@@ -132,18 +134,20 @@ class AppendBatcher:
             for queue in queues:
                 self._handle_failure(queue, error, may_be_of_other_stream=len(queues) > 1)
             return
+        except Exception as error:  # The callers would otherwise wait forever.
+            results = [SuretyError(f"the request has failed: {error!r}", may_have_taken_effect=True)] * len(queues)
         for queue, result in zip(queues, results, strict=True):
-            if result["status"] == 200:
-                self._handle_success(queue, result["offsets"])
+            if isinstance(result, SuretyError):
+                self._handle_failure(queue, result, may_be_of_other_stream=False)
             else:
-                failure = create_status_error(result["status"], result["detail"], result.get("retry_after", 0), True)
-                self._handle_failure(queue, failure, may_be_of_other_stream=False)
+                self._handle_success(queue, result)
 
-    async def _request_results(self, queues: list[_StreamQueue]) -> list[dict[str, Any]]:
+    async def _request_results(self, queues: list[_StreamQueue]) -> list[list[int] | SuretyError]:
+        """Returns the offsets or the failure of each queue."""
         body = b"[%b]" % b",".join(map(_format_entry, queues))
         match await self._transport.attempt_request(Request("/v1/appends", body=body), read_json):
             case {"results": list(results)} if len(results) == len(queues):
-                return results
+                return list(map(_convert_result, results))
         raise create_status_error(200, "results: the response is not that of a node", 0, False)
 
     def _handle_success(self, queue: _StreamQueue, offsets: list[int]) -> None:
@@ -163,16 +167,24 @@ class AppendBatcher:
         if delays[0] is not None:
             asyncio.get_running_loop().call_later(delays[0], self._release_queue, queue)
             return
-        if error.is_retryable:
+        is_content_refused = error.status in _CONTENT_STATUSES and not error.is_retryable
+        retries = queue.appends[0].retries
+        if (may_be_of_other_stream and not error.is_retryable) or (is_content_refused and len(queue.sent_appends) > 1):
+            for append in queue.sent_appends:
+                append.is_alone = True
+        elif is_content_refused and not (retries and retries.may_have_taken_effect):
+            _reject_append(queue.appends.popleft(), error)
+        else:
             # Storing the later appends would reverse their order.
             while queue.appends:
                 _reject_append(queue.appends.popleft(), error)
-        elif may_be_of_other_stream or len(queue.sent_appends) > 1:
-            for append in queue.sent_appends:
-                append.is_alone = True
-        else:
-            _reject_append(queue.appends.popleft(), error)
         self._release_queue(queue)
+
+
+def _convert_result(result: dict[str, Any]) -> list[int] | SuretyError:
+    if result["status"] == 200:
+        return list(result["offsets"])
+    return create_status_error(result["status"], result["detail"], result.get("retry_after", 0), True)
 
 
 def _reject_append(append: _Append, error: SuretyError) -> None:

@@ -44,7 +44,7 @@ class WaitResult:
 
 
 class SuretyClient:
-    """Appends and reads events, on one event loop. Share it, so that concurrent appends share requests.
+    """Appends and reads events, on one event loop of one process. Share it, so that appends share requests.
 
     Args:
         nodes: URLs such as `https://node-1:7400`. A failed request is repeated on another.
@@ -182,6 +182,8 @@ class SuretyClient:
     async def close(self) -> None:
         """Waits for the pending appends, and then ends the tails and closes the connections."""
         self._is_closing = True
+        if self._transport.is_inherited:
+            return  # The appends and the connections are the parent's.
         try:
             await self._batcher.idle.wait()
         finally:
@@ -194,6 +196,7 @@ class SuretyClient:
             raise SuretyError("the client is closed")
         if not events:
             raise ValueError("events: expected at least one")
+        self._transport.require_owner()
         return self._batcher.append_events(require_text(stream, "stream"), events, expected_offset)
 
 

@@ -61,6 +61,10 @@ class RetryState:
         self._backoff_seconds = min(_MAX_BACKOFF_SECONDS, 2 * self._backoff_seconds)
         return delay_seconds if time.monotonic() + delay_seconds < self._deadline else None
 
+    @property
+    def may_have_taken_effect(self) -> bool:
+        return self._may_have_taken_effect
+
     def create_final_error(self, error: SuretyError) -> SuretyError:
         """Returns `error` with what is known from the earlier attempts."""
         return SuretyError(

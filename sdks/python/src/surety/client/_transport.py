@@ -1,4 +1,5 @@
 import asyncio
+import os
 import random
 import time
 import weakref
@@ -12,7 +13,7 @@ import google_crc32c
 import yarl
 
 from surety._endpoints import Endpoints
-from surety._json import parse_json
+from surety._json import parse_envelope, parse_json
 from surety.client._errors import RetryState, SuretyError, create_status_error
 
 # A node that has failed is tried last for this long, plus three times as long as its failure took.
@@ -35,6 +36,13 @@ class Request:
     extra_timeout_seconds: float = 0
 
 
+# A child that finalizes its parent's session removes the sockets from the epoll instance that both share.
+_sessions: weakref.WeakSet[aiohttp.ClientSession] = weakref.WeakSet()
+_inherited_sessions: list[aiohttp.ClientSession] = []
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(after_in_child=lambda: _inherited_sessions.extend(_sessions))
+
+
 class Transport:
     """Sends requests to the given nodes in turn. Any node serves any stream."""
 
@@ -48,6 +56,22 @@ class Transport:
         self._next_index = random.randrange(len(endpoints.urls))
         self._session: aiohttp.ClientSession | None = None
         self._responses: weakref.WeakSet[aiohttp.ClientResponse] = weakref.WeakSet()
+        # Those of the first call.
+        self._process_id: int | None = None
+        self._loop: asyncio.AbstractEventLoop | None = None
+
+    @property
+    def is_inherited(self) -> bool:
+        return self._process_id not in (None, os.getpid())
+
+    def require_owner(self) -> None:
+        """Another process would read the responses of this one, and another event loop would get none."""
+        if self._loop is None:
+            self._process_id, self._loop = os.getpid(), asyncio.get_running_loop()
+        if self.is_inherited:
+            raise RuntimeError("SuretyClient: was used before a fork. Create one in each process, after the fork")
+        if self._loop is not asyncio.get_running_loop():
+            raise RuntimeError("SuretyClient: was used on another event loop. Create one for each loop or asyncio.run")
 
     async def close(self) -> None:
         """Fails the requests that are in flight."""
@@ -76,6 +100,7 @@ class Transport:
     async def attempt_request(self, request: Request, read_body: BodyReader[T]) -> T:
         if self.is_closed:
             raise SuretyError("the client is closed")
+        self.require_owner()
         start_time = time.monotonic()
         urls = [url for url, end in self._avoidance_ends.items() if end <= start_time] or self._endpoints.urls
         self._next_index += 1
@@ -111,8 +136,10 @@ class Transport:
             headers["Content-Type"] = "application/json"
             if not uses_tls:
                 headers["Surety-Checksum"] = f"{google_crc32c.value(unquote_to_bytes(target) + request.body):08x}"
-        # Each tail holds a connection, so their number has no limit.
-        self._session = self._session or aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0))
+        if not self._session:
+            # Each tail holds a connection, so their number has no limit.
+            self._session = aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0))
+            _sessions.add(self._session)
         timeout_seconds = self._request_timeout_seconds + request.extra_timeout_seconds
         # aiohttp has no timeout for writing the body.
         async with asyncio.timeout(timeout_seconds):
@@ -129,7 +156,7 @@ class Transport:
 
 
 async def read_json(response: aiohttp.ClientResponse) -> Any:
-    return parse_json(await response.read())
+    return parse_envelope(await response.read())
 
 
 async def _read_failure(url: str, response: aiohttp.ClientResponse) -> SuretyError:

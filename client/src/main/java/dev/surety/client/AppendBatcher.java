@@ -106,13 +106,6 @@ final class AppendBatcher {
     return result;
   }
 
-  /** Whether a request for {@code stream} that bypasses this batcher overtakes no call. */
-  boolean isIdle(String stream) {
-    synchronized (queues) {
-      return !queues.containsKey(stream);
-    }
-  }
-
   /** Blocks until every earlier call has its result, also on an interrupted thread. */
   void flushCalls() {
     bufferPermits.acquireUninterruptibly(maxBufferedBytes);

@@ -92,8 +92,13 @@ public final class SuretyClient implements AutoCloseable {
     Request request =
         Request.createAppend(stream, events)
             .withQuery("wait", condition.name().toLowerCase(Locale.ROOT));
-    // The events take their turn behind pending calls, and the request that waits repeats them.
-    boolean isStored = !batcher.isIdle(stream) && !appendBatch(stream, events).isEmpty();
+    if (timeout.isNegative() || timeout.compareTo(Duration.ofSeconds(60)) > 0) {
+      throw new SuretyException(
+          400, "timeout: expected at most 60 s, actual " + timeout, false, null);
+    }
+    // The batcher keeps the order of calls. The request that waits is a repeat, and delays no
+    // other.
+    boolean isStored = !appendBatch(stream, events).isEmpty();
     try {
       return new WaitResult(
           transport.fetchAfterWait(request.withEvents(stream, request.body().bytes), timeout));

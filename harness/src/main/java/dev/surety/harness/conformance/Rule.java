@@ -21,7 +21,8 @@ enum Rule {
   FAILED_EVENT("deliveries", "A result has an error for a failed event, and nothing else of it"),
   ONE_AT_A_TIME("deliveries", "A delivery waits while another of its host runs"),
   EVENT_TIMEOUT("deliveries", "A worker fails an event at its timeout, and discards its call"),
-  ENDANGERS_WORKER("deliveries", "A host's second timed-out call sets endangers_worker"),
+  ENDANGERS_WORKER(
+      "deliveries", "A worker sets endangers_worker, or bounds a host's timed-out calls"),
   REBUILDING("deliveries", "The processor learns of a rebuild, and its output is omitted"),
   MIGRATION("deliveries", "A migration is a part of the first event"),
   UNKNOWN_FIELDS("deliveries", "An unknown field stays, goes or fails the event, as declared"),

@@ -62,6 +62,24 @@ final class SchedulingChecks {
         Rule.START_TIMEOUT, "a declined delivery has run", () -> gate.getCallCount() > 0);
   }
 
+  /** Returns whether the worker fails an event without a call, once a few of its host hang. */
+  private static boolean boundsTimedOutCalls(Session session) {
+    InjectedHost host = session.createHost();
+    Gate gate = session.createGate();
+    boolean isBounded = false;
+    for (int count = 0; count < 20 && !isBounded && gate.getCallCount() <= 4; count++) {
+      long callCount = gate.getCallCount();
+      long startNanos = System.nanoTime();
+      awaitTimeout(session, host.sendEvent(gate.formatCall()));
+      // On busy cores, a call can time out before it has reached the gate.
+      isBounded =
+          gate.getCallCount() == callCount
+              && System.nanoTime() - startNanos < SHORT_EVENT_TIMEOUT.toNanos() / 2;
+    }
+    gate.open(INCREMENT);
+    return isBounded;
+  }
+
   static void checkHangs(Session session) {
     session.startWorker(1, SHORT_EVENT_TIMEOUT);
     InjectedHost host = session.createHost().putState("padding", "'" + "x".repeat(100_000) + "'");
@@ -90,7 +108,8 @@ final class SchedulingChecks {
         });
     DeliveryResult second = awaitTimeout(session, host.sendEvent(gate.formatCall()));
     Rule.ENDANGERS_WORKER.require(
-        second.getEndangersWorker(), "it is not set, although the host's earlier call still runs");
+        second.getEndangersWorker() || boundsTimedOutCalls(session),
+        "it is not set, although the host's earlier call still runs, and further calls start");
 
     incrementCount(session, host);
     gate.open(INCREMENT);

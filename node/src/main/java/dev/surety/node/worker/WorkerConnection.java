@@ -63,10 +63,9 @@ final class WorkerConnection implements WorkerLink {
   /** Smaller messages are bounded by the credit of a worker, and skip the shared counter. */
   private static final int MIN_BUDGETED_BYTES = 4 << 10;
 
-  /** Silence is counted in timer ticks, so that a pause of this node does not evict its workers. */
-  private static final int MAX_SILENT_TICK_COUNT =
-      WorkerProtocol.READ_TIMEOUT_MS / WorkerProtocol.HEARTBEAT_INTERVAL_MS;
+  private static final int MAX_READ_TIMEOUT_MS = 600_000;
 
+  /** Silence is counted in timer ticks, so that a pause of this node does not evict its workers. */
   private static final int SILENCE_TICK_COUNT =
       WorkerProtocol.SILENCE_TIMEOUT_MS / WorkerProtocol.HEARTBEAT_INTERVAL_MS;
 
@@ -318,8 +317,10 @@ final class WorkerConnection implements WorkerLink {
   }
 
   private void runTick() {
-    if (++silentTickCount > MAX_SILENT_TICK_COUNT) {
-      close("no message for " + WorkerProtocol.READ_TIMEOUT_MS + " ms");
+    int timeoutMs =
+        Math.clamp(hello.getMaxSilenceMs(), WorkerProtocol.READ_TIMEOUT_MS, MAX_READ_TIMEOUT_MS);
+    if (++silentTickCount > timeoutMs / WorkerProtocol.HEARTBEAT_INTERVAL_MS) {
+      close("no message for " + timeoutMs + " ms");
     } else if (state != State.AWAITING_HELLO) {
       writeHeartbeat();
     }

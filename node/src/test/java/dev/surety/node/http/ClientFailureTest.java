@@ -10,6 +10,7 @@ import dev.surety.client.NewEvent;
 import dev.surety.client.SuretyClient;
 import dev.surety.client.SuretyException;
 import dev.surety.client.Tail;
+import dev.surety.client.WaitCondition;
 import dev.surety.node.http.MockNode.Call;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -62,6 +63,22 @@ class ClientFailureTest {
       first.calls.take().sendResponse(200, STORED);
       assertThat(repeat.get()).isEqualTo(7);
       assertThat(first.calls).isEmpty();
+    }
+  }
+
+  @Test
+  void failsAnAppendBehindAFailedAppendAndWait() throws Exception {
+    try (SuretyClient client = createBuilder(first.getUrl()).build()) {
+      var earlier =
+          CompletableFuture.supplyAsync(
+              () ->
+                  client.appendAndWait("s", EVENT, WaitCondition.PROCESSED, Duration.ofSeconds(1)));
+      Call call = first.calls.take();
+      var later = client.appendAsync("s", NewEvent.of("2", "t", 2));
+      call.sendResponse(403, "{}");
+
+      assertThat(getFailure(earlier).getStatus()).isEqualTo(403);
+      assertThat(getFailure(later)).hasMessageStartingWith("Not sent");
     }
   }
 

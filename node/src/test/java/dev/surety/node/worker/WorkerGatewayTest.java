@@ -451,6 +451,22 @@ class WorkerGatewayTest {
   }
 
   @Test
+  void keepsASilentWorkerForAsLongAsItsHelloAsks() throws Exception {
+    try (Socket socket = openRawSocket(HELLO.toBuilder().setMaxSilenceMs(600_000).build())) {
+      WorkerLink link = node.takeCall(FakeNode.Added.class).worker();
+      var input = new DataInputStream(socket.getInputStream());
+
+      // The node sends one heartbeat for each tick of its timeout.
+      int defaultTickCount = WorkerProtocol.READ_TIMEOUT_MS / WorkerProtocol.HEARTBEAT_INTERVAL_MS;
+      for (int count = 0; count < defaultTickCount + 8; count++) {
+        input.skipNBytes(input.readInt());
+      }
+
+      assertThat(link.isSilent()).isTrue();
+    }
+  }
+
+  @Test
   void closesConnectionOnMessagePastTheLimit() throws Exception {
     try (Socket socket = openRawSocket(HELLO)) {
       node.takeCall(FakeNode.Added.class);
