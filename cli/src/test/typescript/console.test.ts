@@ -5,4 +5,5 @@ import './console/overview.ts';
 import './console/decisions.ts';
 import './console/access.ts';
 import './console/streams.ts';
+import './console/figures.ts';
 import './console/rendering.ts';

@@ -207,3 +207,7 @@ export function formatPartialCount(count, complete, formatValue = formatCount) {
   if (count === null || (count === 0 && !complete)) return 'unknown';
   return complete ? formatValue(count) : `at least ${formatValue(count)}`;
 }
+
+export function scrollToEnd() {
+  scrollTo(scrollX, document.documentElement.scrollHeight);
+}

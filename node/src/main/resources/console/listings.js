@@ -1,7 +1,7 @@
 // Lists of streams, obligations and outcomes, and of what needs an operator.
 
 import { createParkedActions } from './actions.js';
-import { createPath, getExactJson, InputError } from './api.js';
+import { createPath, getExactJson, InputError, isGone } from './api.js';
 import {
   createBadge,
   createElement,
@@ -60,14 +60,18 @@ export function renderAccounts(parameters) {
 }
 
 /** @param {URLSearchParams} parameters */
-export function renderOutcomes(parameters) {
+export async function renderOutcomes(parameters) {
   const filter = {
     ...selectParameters(parameters, ['outcome', 'reason', 'provider', 'processor', 'prefix']),
     since: parameters.get('since') ?? new Date().toISOString().slice(0, 10),
   };
-  return renderListing('Outcomes', createFilterForm('outcomes', {}, filter), () =>
-    renderOutcomePage(filter, parameters.get('page') ?? ''),
-  );
+  let results = renderOutcomePage(filter, parameters.get('page') ?? '');
+  // The default start is the console's own, so a trim after it is no error of the user.
+  if ((await results.then(() => false, isGone)) && !parameters.has('since')) {
+    filter.since = '';
+    results = renderOutcomePage(filter, '');
+  }
+  return renderListing('Outcomes', createFilterForm('outcomes', {}, filter), () => results);
 }
 
 /**
@@ -90,9 +94,9 @@ async function renderStreamPage(filter, pageToken) {
   if (page.streams.length === 0) {
     await validateFilter(filter);
   }
-  const rows = page.streams.map(({ stream, next_offset, open_obligation_count }) => [
+  const rows = page.streams.map(({ stream, record_count, open_obligation_count }) => [
     createLink(createName(stream), 'stream', { name: stream }),
-    formatCount(next_offset),
+    formatCount(record_count),
     formatCount(open_obligation_count),
   ]);
   return createPagedTable(['Stream', 'Records', 'Open obligations'], rows, 'streams', filter, page.next_page_token);

@@ -3,7 +3,7 @@
 import { CHANGE_EVENT, closeDialog } from './actions.js';
 import { ApiError, hasToken, isGone, setToken } from './api.js';
 import { formatDuration } from './chart.js';
-import { createElement, createHash, formatError } from './dom.js';
+import { createElement, createHash, formatError, scrollToEnd } from './dom.js';
 import { renderErasures } from './erasures.js';
 import {
   renderAccounts,
@@ -141,11 +141,12 @@ function handleSubmit(id, onValue) {
  * @param {HTMLElement} content
  */
 function showContent(content) {
-  const page = document.documentElement;
-  const atEnd = scrollY > 0 && scrollY + innerHeight >= page.scrollHeight - 1;
+  const atEnd = view.hasChildNodes()
+    ? scrollY > 0 && scrollY + innerHeight >= document.documentElement.scrollHeight - 1
+    : new URLSearchParams(location.hash.split('?')[1]).has('follow');
   patchChildren(view, content);
   if (atEnd) {
-    scrollTo(scrollX, page.scrollHeight);
+    scrollToEnd();
   }
 }
 

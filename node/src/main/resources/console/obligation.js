@@ -78,9 +78,12 @@ export function createObligationState(obligation) {
 }
 
 /** @param {Outcome & {in_doubt?: boolean}} state */
-export function createStateBadge({ outcome, reason, cause, late, in_doubt }) {
+export function createStateBadge({ outcome, reason, cause, late, in_doubt, operator }) {
   if (outcome === null) {
     return in_doubt ? createBadge('in doubt', 'warning') : createBadge('open', 'muted');
+  }
+  if (outcome === 'expired' && operator) {
+    return createBadge('expired, by an operator', 'warning');
   }
   const detail = reason ?? cause ?? (late ? 'late' : null);
   const severity = /** @type {const} */ ({ fulfilled: 'good', expired: 'warning', failed: 'bad' })[outcome];

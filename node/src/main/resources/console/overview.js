@@ -43,7 +43,7 @@ export async function renderOverview() {
     createElement(
       'div',
       'providers',
-      ...latest.providers.map(createProviderPanel),
+      ...latest.providers.map((provider) => createProviderPanel(provider, cluster)),
       createSentEventPanel(latest.sent_events),
     ),
     createElement('div', 'providers', createNodePanel(cluster), createProcessorPanel(cluster)),
@@ -71,7 +71,12 @@ function createArchiveLine({ archive }) {
   const lagsMs = archive.groups.flatMap((group) => group.lag_ms ?? []);
   const lag = lagsMs.length < archive.groups.length ? 'unknown' : `${(Math.max(...lagsMs) / 1000).toFixed(1)} s`;
   const state = archive.exact_from ? `a restore is exact from ${archive.exact_from}` : 'starting';
-  const errors = archive.errors.map((error) => ` ${error.node}: ${error.message}`).join('');
+  const errors = [...new Set(archive.errors.map((error) => error.message))]
+    .map((message) => {
+      const nodes = archive.errors.filter((error) => error.message === message).map((error) => error.node);
+      return ` ${nodes.join(', ')}: ${message}`;
+    })
+    .join('');
   return createElement(
     'p',
     errors ? 'panel warning' : 'panel',
@@ -148,8 +153,11 @@ function createFraction(flags) {
   return createElement('span', count === flags.length ? 'good' : 'bad', `${String(count)} of ${String(flags.length)}`);
 }
 
-/** @param {Provider} provider */
-function createProviderPanel(provider) {
+/**
+ * @param {Provider} provider
+ * @param {Cluster} cluster
+ */
+function createProviderPanel(provider, cluster) {
   const totals = [
     ...Object.entries({
       fulfilled: provider.fulfilled_count,
@@ -172,7 +180,7 @@ function createProviderPanel(provider) {
       'div',
       'row',
       createElement('h2', '', provider.name),
-      ...createConditions(provider),
+      ...createConditions(provider, cluster),
       provider.account_count > 0
         ? createLink(`accounts: ${formatCount(provider.account_count)}`, 'accounts', { provider: provider.name })
         : null,
@@ -228,12 +236,16 @@ function createCharts(provider) {
   ];
 }
 
-/** @param {Provider} provider */
-function createConditions(provider) {
+/**
+ * @param {Provider} provider
+ * @param {Cluster} cluster
+ */
+function createConditions(provider, { archive }) {
   const limit = provider.effective_limit_per_second ?? Infinity;
   const badges = [
     provider.removed && createBadge('removed', 'muted'),
     provider.paused && createBadge('paused', 'warning'),
+    Boolean(archive?.url && archive.errors.length) && createBadge('archive failing', 'bad'),
     provider.breaker_state === 'open' && createBadge('circuit open', 'bad'),
     provider.breaker_state === null && createBadge('circuit unknown', 'warning'),
     !provider.complete && createBadge('counts incomplete', 'warning'),

@@ -1,7 +1,6 @@
 // Retention rules, and disk use by stream prefix.
 
 import { createPath, getJson } from './api.js';
-import { formatDuration } from './chart.js';
 import {
   createElement,
   createFields,
@@ -15,7 +14,7 @@ import {
 
 /** @import { Retention, RetentionPeriods, Storage } from "./types.js" */
 
-const DAY_SECONDS = 86_400;
+const UNIT_SECONDS = { d: 86_400, h: 3600, min: 60 };
 const BYTE_UNITS = ['B', 'KiB', 'MiB', 'GiB', 'TiB'];
 
 export async function renderStorage() {
@@ -38,10 +37,7 @@ function createRetentionPanel(retention) {
     ),
     createFields({
       'Trimmed records': formatPartialCount(retention.trimmed_record_count, retention.complete),
-      'Streams that unsettled work keeps longer': formatPartialCount(
-        retention.blocked_stream_count,
-        retention.complete,
-      ),
+      'Streams that are kept longer': formatPartialCount(retention.blocked_stream_count, retention.complete),
       'Partitions that are catching up': formatPartialCount(retention.pending_partition_count, retention.complete),
     }),
   );
@@ -88,7 +84,8 @@ function formatPeriod(seconds) {
   if (seconds === null) {
     return 'forever';
   }
-  return seconds % DAY_SECONDS === 0 ? `${String(seconds / DAY_SECONDS)} d` : formatDuration(seconds);
+  const [unit, unitSeconds] = Object.entries(UNIT_SECONDS).find(([, size]) => seconds % size === 0) ?? ['s', 1];
+  return `${String(seconds / unitSeconds)} ${unit}`;
 }
 
 /** @param {number} byteCount */

@@ -1,7 +1,7 @@
 // One stream: its processors, its unsettled work and its timeline.
 
-import { createParkedActions } from './actions.js';
-import { createPath, getExactJson } from './api.js';
+import { closeDialog, createParkedActions } from './actions.js';
+import { createPath, getExactJson, isGone } from './api.js';
 import {
   createBadge,
   createElement,
@@ -10,6 +10,7 @@ import {
   createSentence,
   createTable,
   formatCount,
+  formatError,
   formatName,
 } from './dom.js';
 import { renderObligationPage } from './listings.js';
@@ -23,7 +24,20 @@ const OPEN_PAGE_SIZE = '5';
 /** @param {URLSearchParams} parameters */
 export async function renderStream(parameters) {
   const name = parameters.get('name') ?? '';
-  const stream = /** @type {Stream} */ (await getExactJson(createPath(['streams', name])));
+  /** @type {Stream} */
+  let stream;
+  try {
+    stream = /** @type {Stream} */ (await getExactJson(createPath(['streams', name])));
+  } catch (error) {
+    if (!isGone(error)) {
+      throw error;
+    }
+    closeDialog();
+    return [
+      createElement('h1', '', createSentence`Stream ${name} was erased`),
+      Object.assign(createElement('p', 'panel', formatError(error)), { role: 'alert' }),
+    ];
+  }
   if (stream.next_offset === 0) {
     return [
       createElement('h1', '', createSentence`No stream is named "${name}"`),

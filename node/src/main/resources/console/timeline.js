@@ -12,6 +12,7 @@ import {
   createTable,
   createTime,
   formatCount,
+  scrollToEnd,
 } from './dom.js';
 import { catchInputError } from './filters.js';
 import { createStateBadge } from './obligation.js';
@@ -47,7 +48,7 @@ export async function renderTimeline(name, firstOffset, length, parameters) {
     'div',
     'row',
     firstOffset < length ? createLink('Start', 'stream', { name, offset: String(firstOffset) }) : null,
-    createLink('Follow the end', 'stream', { name }),
+    Object.assign(createLink('Follow the end', 'stream', { name, follow: 'end' }), { onclick: scrollToEnd }),
     createElement('div', 'end', createFilterForm('stream', { name }, { offset })),
   );
   return createPanel('Timeline', controls, ...records);
@@ -62,7 +63,7 @@ export async function renderTimeline(name, firstOffset, length, parameters) {
 function createRecordTable(name, firstOffset, length, { startOffset, rows }) {
   const endOffset = startOffset + rows.length;
   const earlier = { name, offset: String(Math.max(firstOffset, startOffset - PAGE_SIZE)), end: String(startOffset) };
-  const position = `Offsets ${String(startOffset)} to ${String(endOffset - 1)} of ${formatCount(length)} records`;
+  const position = `Offsets ${String(startOffset)} to ${String(endOffset - 1)} of ${formatCount(length - firstOffset)} records`;
   return [
     createElement(
       'div',

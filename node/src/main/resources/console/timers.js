@@ -5,7 +5,10 @@ import { createBadge, createElement, createJson, createName, createPanel, create
 
 /** @import { Stream, TimerPage } from "./types.js" */
 
-const PAGE_SIZE = '20';
+const ROW_COUNT = 20;
+
+/** A node lists timers by name, so the first that are due can be anywhere. */
+const PAGE_SIZE = '1000';
 
 /**
  * @param {string} name
@@ -24,17 +27,21 @@ export async function renderTimers(name, stream) {
     }
     throw error;
   }
-  const rows = page.timers.map((timer) => [
-    createName(timer.name),
-    timer.processor,
-    timer.due_at.replace('T', ' '),
-    timer.unconfirmed ? createBadge('unconfirmed', 'warning') : null,
-    createJson(timer.data ?? undefined),
-  ]);
+  const timers = page.timers.toSorted((first, second) => Date.parse(first.due_at) - Date.parse(second.due_at));
+  const notice = `The first that are due among ${formatCount(timers.length)}. "surety timers list" shows all of them.`;
+  const rows = timers
+    .slice(0, ROW_COUNT)
+    .map((timer) => [
+      createName(timer.name),
+      timer.processor,
+      timer.due_at.replace('T', ' '),
+      timer.unconfirmed ? createBadge('unconfirmed', 'warning') : null,
+      createJson(timer.data ?? undefined),
+    ]);
   return createPanel(
     'Timers',
     createTable(['Name', 'Processor', 'Due', '', 'Data'], rows, 'No timer is pending.'),
-    page.next_page_token === null ? null : createElement('p', 'muted', '"surety timers list" shows all of them.'),
+    page.next_page_token === null && timers.length <= ROW_COUNT ? null : createElement('p', 'muted', notice),
     discardedCount === 0
       ? null
       : createElement(

@@ -198,7 +198,7 @@ export interface AccountPage {
 }
 
 export interface StreamPage {
-  streams: { stream: string; next_offset: number; open_obligation_count: number }[];
+  streams: { stream: string; record_count: number; open_obligation_count: number }[];
   next_page_token: string | null;
 }
 

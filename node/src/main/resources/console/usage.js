@@ -57,7 +57,11 @@ async function renderRanking(by, prefix) {
   }
   return [
     usage.complete ? null : createElement('p', 'warning', 'The list is incomplete: a partition did not report.'),
-    createTable(['Stream', ...FIGURES.map(([, heading]) => heading)], rows, 'No stream was active.'),
+    createTable(
+      ['Stream', ...FIGURES.map(([, heading]) => heading)],
+      rows,
+      usage.complete ? 'No stream was active.' : 'Unknown.',
+    ),
   ];
 }
 

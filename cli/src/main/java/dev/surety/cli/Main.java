@@ -102,7 +102,7 @@ public final class Main {
         .setExecutionExceptionHandler((error, failed, ignored) -> reportFailure(error, failed));
   }
 
-  /** Picocli reads a name such as -V7k as a request for the version, which would exit with 0. */
+  /** Picocli reads -V7k or --version 7 as a request for the version, which would exit with 0. */
   private static int executeCommand(ParseResult parsed) {
     List<String> arguments = parsed.originalArgs();
     ParseResult last = parsed;
@@ -111,14 +111,13 @@ public final class Main {
     }
     boolean isExplicit =
         arguments.contains("--help")
-            || arguments.contains("--version")
             || (last.matchedArgs().size() == 1
                 && last.unmatched().isEmpty()
-                && List.of("-h", "-V").contains(arguments.getLast()));
+                && List.of("-h", "-V", "--version").contains(arguments.getLast()));
     if ((last.isUsageHelpRequested() || last.isVersionHelpRequested()) && !isExplicit) {
       throw new ParameterException(
           last.commandSpec().commandLine(),
-          "-h and -V take no other argument. Put -- before a name that starts with a dash");
+          "-h, -V and --version take no other argument. Put -- before a name that starts with a dash");
     }
     return new CommandLine.RunLast().execute(parsed);
   }

@@ -205,6 +205,13 @@ class CommandFailureTest {
     assertThat(requestCount).hasValue(0);
   }
 
+  /** An unset shell variable must not set the rule of every stream. */
+  @Test
+  void refusesARetentionForAnEmptyPrefix() {
+    assertThat(runOnNode(createOutput(), "streams retention 7d --yes --prefix ")).isEqualTo(2);
+    assertThat(requestCount).hasValue(0);
+  }
+
   @Test
   void finishesABulkActionWhoseReaderHasExited() {
     String items =
@@ -300,6 +307,7 @@ class CommandFailureTest {
         "append -hx",
         "append -h events.json",
         "import -V1",
+        "processors cancel-obligations billing --version 7",
         "tokens revoke -h1",
         "streams erase -V1StGXR8 --yes --wait",
         "streams erase -V --yes"
@@ -310,7 +318,7 @@ class CommandFailureTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"-V", "-h", "append -h", "append s --help", "streams erase -h"})
+  @ValueSource(strings = {"-V", "--version", "-h", "append -h", "append s --help", "streams erase -h"})
   void printsTheRequestedHelp(String command) {
     var text = new ByteArrayOutputStream();
 

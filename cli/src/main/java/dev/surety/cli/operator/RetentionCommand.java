@@ -64,7 +64,9 @@ final class RetentionCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    if (removes && (age != null || deduplicationAge != null)) {
+    if (prefix != null && prefix.isEmpty()) {
+      throw connection.createUsageError("--prefix: is empty. Omit it to select every stream");
+    } else if (removes && (age != null || deduplicationAge != null)) {
       throw connection.createUsageError("--remove takes no age");
     } else if (removes) {
       connection.runCommand((client, output) -> removeRule(client.getAdmin(), output));
@@ -182,7 +184,7 @@ final class RetentionCommand implements Callable<Integer> {
               List.of(
                   Output.createCountColumn("Trimmed records", "trimmed_record_count", "complete"),
                   Output.createCountColumn(
-                      "Streams that unsettled work keeps longer",
+                      "Streams that are kept longer",
                       "blocked_stream_count",
                       "complete"),
                   createColumn("Partitions that are catching up", "pending_partition_count")));

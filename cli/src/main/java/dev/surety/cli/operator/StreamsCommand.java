@@ -37,7 +37,7 @@ public final class StreamsCommand {
                 client.listStreams(prefix).iterator(),
                 List.of(
                     createColumn("STREAM", "stream"),
-                    createColumn("RECORDS", "next_offset"),
+                    createColumn("RECORDS", "record_count"),
                     createColumn("OPEN OBLIGATIONS", "open_obligation_count")),
                 "No streams"));
   }

@@ -39,6 +39,7 @@ final class StreamLister {
       page.addStreams(
           StreamSummary.newBuilder()
               .setStream(stream)
+              .setFirstOffset(entry.value().getFirstOffset())
               .setNextOffset(entry.value().getNextOffset())
               .setOpenObligationCount(entry.value().getOpenObligationCount()));
     }

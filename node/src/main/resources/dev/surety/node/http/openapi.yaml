@@ -1022,7 +1022,7 @@ paths:
                 type: object
                 required: [streams, next_page_token]
                 properties:
-                  streams: {type: array, items: {type: object, properties: {stream: {type: string}, next_offset: {type: integer}, open_obligation_count: {type: integer}}}}
+                  streams: {type: array, items: {type: object, properties: {stream: {type: string}, next_offset: {type: integer}, record_count: {type: integer, description: Without trimmed records}, open_obligation_count: {type: integer}}}}
                   next_page_token: {type: [string, "null"]}
         default: *problem
   /v1/streams/{stream}/timers:

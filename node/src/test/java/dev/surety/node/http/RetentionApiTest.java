@@ -74,6 +74,7 @@ class RetentionApiTest extends NodeTestBase {
           {"prefix":"bad","deduplication_seconds":60}                        | at least the retention
           {"prefx":"bad","retention_seconds":60}                             | only the fields
           {"prefix":"bad*"}                                                  | not a pattern
+          {"prefix":"\\ud800","retention_seconds":60}                       | unpaired surrogate
           {"prefix":7,"retention_seconds":60}                                | prefix
           """)
   void refusesAnInvalidRule(String body, String expectedText) throws Exception {

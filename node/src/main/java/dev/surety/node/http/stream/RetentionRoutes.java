@@ -16,6 +16,7 @@ import dev.surety.node.http.Route.Access;
 import dev.surety.protocol.ClusterConfiguration;
 import dev.surety.protocol.ClusterMetadata;
 import dev.surety.protocol.GetStatisticsRequest;
+import dev.surety.protocol.InputValidator;
 import dev.surety.protocol.MetadataCommand;
 import dev.surety.protocol.PartitionStatistics;
 import dev.surety.protocol.PrefixStorage;
@@ -70,6 +71,9 @@ public final class RetentionRoutes {
   /** An exception such as "audit-*" would match no stream, and so keep nothing. */
   private static String parsePrefix(RequestFields fields) {
     String prefix = fields.getText("prefix");
+    if (!prefix.isEmpty()) {
+      InputValidator.validateName("prefix", prefix);
+    }
     if (prefix.endsWith("*")) {
       throw new ApiException(
           400,

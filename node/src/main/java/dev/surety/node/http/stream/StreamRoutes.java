@@ -106,6 +106,7 @@ public final class StreamRoutes {
     public void writeFields(JsonGenerator json, StreamSummary item) throws IOException {
       json.writeStringField("stream", item.getStream());
       json.writeNumberField("next_offset", item.getNextOffset());
+      json.writeNumberField("record_count", item.getNextOffset() - item.getFirstOffset());
       json.writeNumberField("open_obligation_count", item.getOpenObligationCount());
     }
   }
