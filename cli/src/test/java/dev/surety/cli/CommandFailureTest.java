@@ -318,7 +318,8 @@ class CommandFailureTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"-V", "--version", "-h", "append -h", "append s --help", "streams erase -h"})
+  @ValueSource(
+      strings = {"-V", "--version", "-h", "append -h", "append s --help", "streams erase -h"})
   void printsTheRequestedHelp(String command) {
     var text = new ByteArrayOutputStream();
 

@@ -184,9 +184,7 @@ final class RetentionCommand implements Callable<Integer> {
               List.of(
                   Output.createCountColumn("Trimmed records", "trimmed_record_count", "complete"),
                   Output.createCountColumn(
-                      "Streams that are kept longer",
-                      "blocked_stream_count",
-                      "complete"),
+                      "Streams that are kept longer", "blocked_stream_count", "complete"),
                   createColumn("Partitions that are catching up", "pending_partition_count")));
           output.printLine("");
           output.printTable(
