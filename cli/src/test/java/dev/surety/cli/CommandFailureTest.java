@@ -146,7 +146,7 @@ class CommandFailureTest {
   @Test
   void repinsPausedObligationsAndContinuesPastOneThatHasSettled() {
     String open =
-        "{\"obligation_id\":\"%s\",\"waiting_reason\":\"paused\",\"outdated_settings\":true}";
+        "{\"obligation_id\":\"%s\",\"waiting_reason\":\"paused\",\"outdated_settings\":true,\"pinned_settings_id\":\"a\"}";
     List<String> responses =
         List.of(
             "{\"obligations\":[%s,%s]}"
@@ -167,8 +167,30 @@ class CommandFailureTest {
   }
 
   @Test
+  void repinMovesOnlyTheSettingsThatTheOperatorNames() {
+    String open =
+        "{\"obligation_id\":\"%s\",\"outdated_settings\":true,\"pinned_settings_id\":\"%s\",\"account_changed\":%s}";
+    String page =
+        "{\"obligations\":[%s,%s,%s]}"
+            .formatted(
+                open.formatted("first", "a", false),
+                open.formatted("second", "b", false),
+                open.formatted("moved", "c", true));
+    createResponse = index -> index < 2 ? page : "{\"obligation_id\":\"second\"}";
+
+    assertThat(runOnNode(createOutput(), "providers repin payments")).isOne();
+    assertThat(requestCount).hasValue(1);
+    assertThat(errors.toString()).contains("--from a (obligations: 1, such as first", "--from b");
+
+    assertThat(runOnNode(createOutput(), "providers repin payments --from b --from c")).isOne();
+    assertThat(requestCount).hasValue(3);
+    assertThat(errors.toString()).contains("such as moved", "another account_id");
+  }
+
+  @Test
   void repinContinuesPastARefusedObligationAndThenFails() {
-    String open = "{\"obligation_id\":\"%s\",\"account\":\"acme\",\"outdated_settings\":true}";
+    String open =
+        "{\"obligation_id\":\"%s\",\"account\":\"acme\",\"outdated_settings\":true,\"pinned_settings_id\":\"a\"}";
     List<String> responses =
         List.of(
             "{\"obligations\":[%s,%s]}"

@@ -35,6 +35,9 @@ final class ActiveCall implements ConnectionPool.Waiter, PooledConnection.Respon
   /** Parsing a larger body on the event loop would delay every partition of that loop. */
   private static final int MAX_INLINE_PARSE_BYTES = 32 << 10;
 
+  /** Deflate can expand its input a thousand times. */
+  private static final int MAX_INLINE_COMPRESSED_BYTES = 1 << 10;
+
   private static final Pattern KEEP_ALIVE_TIMEOUT = Pattern.compile("(?i)\\btimeout=(\\d{1,9})");
   private static final Set<EvidenceKind> NEGATIVE_KINDS =
       Set.of(EvidenceKind.EVIDENCE_KIND_ABSENT, EvidenceKind.EVIDENCE_KIND_MORE_PAGES);
@@ -61,6 +64,7 @@ final class ActiveCall implements ConnectionPool.Waiter, PooledConnection.Respon
   private boolean readingPaused;
   private boolean responseStarted;
   private boolean hasSuccessStatus;
+  private boolean isBodyDiscarded;
   private boolean finished;
 
   ActiveCall(
@@ -187,7 +191,7 @@ final class ActiveCall implements ConnectionPool.Waiter, PooledConnection.Respon
 
   @Override
   public void onContent(HttpResponse response, ByteBuf chunk) {
-    if (finished) {
+    if (finished || isBodyDiscarded) {
       return;
     }
     if (abridger != null) {
@@ -204,9 +208,9 @@ final class ActiveCall implements ConnectionPool.Waiter, PooledConnection.Respon
       }
     }
     if (responseBody.readableBytes() > MAX_RESPONSE_BYTES) {
-      failCall(
-          "the body of the HTTP %d response exceeds %d bytes"
-              .formatted(response.status().code(), MAX_RESPONSE_BYTES));
+      isBodyDiscarded = true;
+      responseBody = Unpooled.EMPTY_BUFFER;
+      abridger = null;
     } else if (!readingPaused && !tryAdmitBody(response)) {
       setReadingPaused(true);
       awaitMemory(response);
@@ -269,7 +273,8 @@ final class ActiveCall implements ConnectionPool.Waiter, PooledConnection.Respon
           }
         };
     int bodyBytes = responseBody == null ? 0 : responseBody.readableBytes();
-    if (bodyBytes <= MAX_INLINE_PARSE_BYTES) {
+    if (bodyBytes <= MAX_INLINE_PARSE_BYTES
+        && (bodyBytes <= MAX_INLINE_COMPRESSED_BYTES || !ReplyBody.isCompressed(response))) {
       report.accept(readEvidence(response));
     } else {
       CompletableFuture.supplyAsync(
@@ -294,9 +299,11 @@ final class ActiveCall implements ConnectionPool.Waiter, PooledConnection.Respon
     int status = response.status().code();
     try {
       ReplyBody body =
-          ReplyBody.decodeBody(
-              response, Objects.requireNonNullElse(responseBody, Unpooled.EMPTY_BUFFER));
-      body = abridger == null ? body : body.markPruned();
+          isBodyDiscarded
+              ? ReplyBody.DISCARDED
+              : ReplyBody.decodeBody(
+                  response, Objects.requireNonNullElse(responseBody, Unpooled.EMPTY_BUFFER));
+      body = abridger == null ? body : body.markAbridged();
       responseBody = null;
       Evidence evidence;
       if (JsonPruner.isDense(body.text())) {
@@ -318,9 +325,16 @@ final class ActiveCall implements ConnectionPool.Waiter, PooledConnection.Respon
 
   private Evidence readBody(HttpResponse response, ReplyBody body) {
     var reply =
-        new ProviderResponse(response.status().code(), response.headers()::get, body.text());
+        new ProviderResponse(
+            response.status().code(), response.headers()::get, body.text(), body.pruned());
+    Redactor redactor = endpoint.redactor().addEchoedSecrets(body.text(), call.secretDigests());
     return EvidenceMessages.toMessage(
-        exchange.responseReader().apply(reply), reply, body, endpoint, clock.getWallMs());
+        exchange.responseReader().apply(reply),
+        reply,
+        body,
+        endpoint.contract(),
+        redactor,
+        clock.getWallMs());
   }
 
   private Evidence createUnknown(String message) {

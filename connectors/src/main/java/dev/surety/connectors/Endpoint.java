@@ -129,7 +129,9 @@ record Endpoint(
         createOrigin(url, settings, reader),
         url.getRawPath(),
         token != null
-            ? token.fingerprint
+            ? Resolvers.combineFingerprints(
+                token.fingerprint,
+                Secrets.computeFingerprint(selectStaticCredentials(provider, connector, settings)))
             : Secrets.computeFingerprint(selectCredentials(connector, settings)));
   }
 
@@ -144,6 +146,14 @@ record Endpoint(
         credentials.put(setting.name(), settings.get(setting.name()));
       }
     }
+    return credentials;
+  }
+
+  /** Like {@link #selectCredentials}, without the secret that the provider's resolver supplies. */
+  static SortedMap<String, String> selectStaticCredentials(
+      ProviderDefinition provider, Connector connector, Map<String, String> settings) {
+    SortedMap<String, String> credentials = selectCredentials(connector, settings);
+    credentials.remove(Resolvers.getSuppliedSetting(provider));
     return credentials;
   }
 

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The resolved endpoints of one event loop. It retains replaced secrets, so that a doubt that spans
@@ -40,32 +41,34 @@ final class EndpointCache {
   /**
    * Throws as {@link Endpoint#resolve} does.
    *
+   * @param token from the provider's resolver, if the account uses that
    * @param fingerprint of the required secrets, or 0 for the current ones
    */
-  Endpoint getEndpoint(ProviderDefinition provider, String account, long fingerprint) {
+  Endpoint getEndpoint(
+      ProviderDefinition provider,
+      String account,
+      TokenCache.@Nullable Token token,
+      long fingerprint) {
     Endpoint current =
-        endpointsByAccount
-            .computeIfAbsent(provider, key -> new HashMap<>())
-            .computeIfAbsent(account, key -> resolveEndpoint(provider, account, Map.of()));
+        token == null
+            ? endpointsByAccount
+                .computeIfAbsent(provider, key -> new HashMap<>())
+                .computeIfAbsent(account, key -> resolveEndpoint(provider, account, null, Map.of()))
+            : endpointsByToken
+                .computeIfAbsent(provider, key -> new IdentityHashMap<>())
+                .computeIfAbsent(token, key -> resolveEndpoint(provider, account, token, Map.of()));
     if (fingerprint == 0 || fingerprint == current.credentialFingerprint()) {
       return current;
     }
     Map<String, String> formerSecrets =
         secretsByFingerprint.get(createKey(provider, account, current.connector(), fingerprint));
-    if (formerSecrets == null) {
+    Endpoint former =
+        formerSecrets == null ? null : resolveEndpoint(provider, account, token, formerSecrets);
+    if (former == null || former.credentialFingerprint() != fingerprint) {
       throw new InvalidSettingException(
           "the secret that the obligation is pinned to was replaced, and this node does not have it");
     }
-    return resolveEndpoint(provider, account, formerSecrets);
-  }
-
-  /** Throws as {@link Endpoint#resolve} does. */
-  Endpoint getEndpoint(ProviderDefinition provider, String account, TokenCache.Token token) {
-    return endpointsByToken
-        .computeIfAbsent(provider, key -> new IdentityHashMap<>())
-        .computeIfAbsent(
-            token,
-            key -> Endpoint.resolve(provider, account, registry, Map.of(), token, CALL_READER));
+    return former;
   }
 
   /** Makes the next call read its secrets again. */
@@ -75,12 +78,21 @@ final class EndpointCache {
   }
 
   private Endpoint resolveEndpoint(
-      ProviderDefinition provider, String account, Map<String, String> formerSecrets) {
+      ProviderDefinition provider,
+      String account,
+      TokenCache.@Nullable Token token,
+      Map<String, String> formerSecrets) {
     Endpoint endpoint =
-        Endpoint.resolve(provider, account, registry, formerSecrets, null, CALL_READER);
-    secretsByFingerprint.putLast(
-        createKey(provider, account, endpoint.connector(), endpoint.credentialFingerprint()),
-        Endpoint.selectCredentials(endpoint.connector(), endpoint.settings()));
+        Endpoint.resolve(provider, account, registry, formerSecrets, token, CALL_READER);
+    Map<String, String> secrets =
+        token == null
+            ? Endpoint.selectCredentials(endpoint.connector(), endpoint.settings())
+            : Endpoint.selectStaticCredentials(provider, endpoint.connector(), endpoint.settings());
+    if (!secrets.isEmpty()) {
+      secretsByFingerprint.putLast(
+          createKey(provider, account, endpoint.connector(), endpoint.credentialFingerprint()),
+          secrets);
+    }
     if (secretsByFingerprint.size() > MAX_RETAINED_COUNT) {
       secretsByFingerprint.pollFirstEntry();
     }

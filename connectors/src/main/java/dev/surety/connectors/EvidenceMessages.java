@@ -2,13 +2,16 @@ package dev.surety.connectors;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.json.JsonWriteFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import dev.surety.connectors.http.HttpReplies;
 import dev.surety.core.record.AbridgedResults;
 import dev.surety.protocol.Evidence;
 import dev.surety.protocol.EvidenceKind;
@@ -16,23 +19,22 @@ import dev.surety.protocol.InputValidator;
 import dev.surety.protocol.Limits;
 import dev.surety.protocol.RefusalScope;
 import dev.surety.sdk.Json;
+import dev.surety.sdk.connector.Contract;
 import dev.surety.sdk.connector.Evidence.Kind;
+import dev.surety.sdk.connector.Evidence.Qualifier;
 import dev.surety.sdk.connector.Evidence.Scope;
 import dev.surety.sdk.connector.ProviderResponse;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
-import java.util.regex.Pattern;
 
 /** Builds replicated evidence that is bounded in size and holds no secret. */
 final class EvidenceMessages {
-  private static final ObjectMapper MAPPER = new ObjectMapper();
+  private static final ObjectMapper MAPPER =
+      JsonMapper.builder().enable(JsonWriteFeature.COMBINE_UNICODE_SURROGATES_IN_UTF8).build();
   private static final int MAX_HANDLE_LENGTH = 4096;
   private static final long MAX_RETRY_AFTER_MS = Duration.ofDays(1).toMillis();
-
-  /** Text such as "[OK] sent" is no result. */
-  private static final Pattern JSON_CONTAINER = Pattern.compile("\\{|\\[\\s*[\\[{\"]");
 
   /** Of a longer message, only this much is searched for secrets. */
   private static final int MAX_REDACTED_LENGTH = 128 << 10;
@@ -59,9 +61,9 @@ final class EvidenceMessages {
       dev.surety.sdk.connector.Evidence evidence,
       ProviderResponse response,
       ReplyBody body,
-      Endpoint endpoint,
+      Contract contract,
+      Redactor redactor,
       long nowMs) {
-    Redactor redactor = endpoint.redactor();
     String handle = evidence.handle();
     if (handle.length() > MAX_HANDLE_LENGTH || !redactor.redactText(handle).equals(handle)) {
       throw new IllegalArgumentException(
@@ -73,6 +75,7 @@ final class EvidenceMessages {
             .setCode(encodeCode(evidence.code(), redactor))
             .setMisconfigured(evidence.kind() == Kind.APPLIED_BUT_MISCONFIGURED)
             .setAttemptOnly(evidence.kind() == Kind.DECLINED_REQUEST)
+            .setReportsState(evidence.qualifiers().contains(Qualifier.REPORTS_STATE))
             .setInconclusive(evidence.kind() == Kind.INCONCLUSIVE)
             .setReplayed(evidence.kind() == Kind.REFUSED && HttpStatuses.isReplayed(response))
             .setAcknowledged(evidence.kind() == Kind.UNKNOWN && response.getStatus() / 100 == 2)
@@ -80,14 +83,14 @@ final class EvidenceMessages {
             .setScope(toMessage(evidence.scope()));
     if (evidence.kind() == Kind.UNCONFIRMED) {
       message.setAcknowledged(true);
-      if (endpoint.contract().lookupLag().isPresent() || endpoint.contract().abort()) {
+      if (contract.lookupLag().isPresent() || contract.abort()) {
         message.setKind(EvidenceKind.EVIDENCE_KIND_PENDING);
       } else {
-        message.setMisconfigured(true);
+        message.setMisconfigured(true).setScopeUnknown(evidence.scope() == Scope.UNKNOWN);
       }
     }
     if (message.getKind() == EvidenceKind.EVIDENCE_KIND_APPLIED) {
-      setResult(message, evidence.result(), response, body, redactor);
+      setResult(message, evidence, response, body, redactor);
     }
     evidence.providerTimeMs().ifPresent(message::setProviderTimeMs);
     evidence
@@ -122,28 +125,23 @@ final class EvidenceMessages {
 
   private static void setResult(
       Evidence.Builder message,
-      JsonNode result,
+      dev.surety.sdk.connector.Evidence evidence,
       ProviderResponse response,
       ReplyBody body,
       Redactor redactor) {
+    JsonNode result = evidence.result();
     if (result.isMissingNode()) {
-      message.setResultAbridged(body.pruned() || hasUnreadableJson(response));
+      message.setResultAbridged(body.pruned() || HttpReplies.hasUnreadableJson(response));
       return;
     }
-    // Any part that pruning has cut is still longer than the short limit.
-    int maxBytes = body.pruned() ? Limits.MAX_SHORT_RESULT_BYTES : Limits.MAX_RESULT_BYTES;
-    ByteString json = encodeResult(result, redactor, maxBytes);
-    boolean abridged = json.isEmpty() || hasReplacedBytes(body, json.toStringUtf8());
+    ByteString json = encodeResult(result, redactor, body.getMaxResultBytes(response, result));
+    boolean abridged =
+        json.isEmpty()
+            || evidence.qualifiers().contains(Qualifier.INCOMPLETE_RESULT)
+            || hasReplacedBytes(body, json.toStringUtf8());
     message
         .setResultAbridged(abridged)
         .setResultJson(abridged ? abridgeResult(result, body, redactor) : json);
-  }
-
-  private static boolean hasUnreadableJson(ProviderResponse response) {
-    String text = response.getBody().stripLeading();
-    return !text.isEmpty()
-        && JSON_CONTAINER.matcher(text).lookingAt()
-        && response.getJson().isMissingNode();
   }
 
   private static boolean hasReplacedBytes(ReplyBody body, String text) {

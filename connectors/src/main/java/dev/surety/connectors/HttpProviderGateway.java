@@ -8,6 +8,7 @@ import static dev.surety.protocol.RefusalScope.REFUSAL_SCOPE_CALL;
 import static dev.surety.protocol.RefusalScope.REFUSAL_SCOPE_TARGET;
 
 import dev.surety.core.effect.Contracts;
+import dev.surety.core.effect.ProviderSettings;
 import dev.surety.core.effect.ReplyDeclarations;
 import dev.surety.core.effect.Resolvers;
 import dev.surety.core.port.Clock;
@@ -22,6 +23,7 @@ import dev.surety.protocol.ObligationRequest;
 import dev.surety.protocol.ProviderDefinition;
 import dev.surety.sdk.connector.Call;
 import dev.surety.sdk.connector.Connector;
+import dev.surety.sdk.connector.Contract;
 import dev.surety.sdk.connector.Exchange;
 import dev.surety.sdk.connector.InvalidObligationException;
 import dev.surety.sdk.connector.InvalidSettingException;
@@ -158,13 +160,11 @@ public final class HttpProviderGateway implements ProviderGateway {
     Exchange exchange;
     try {
       endpoint =
-          token == null
-              ? endpoints.getEndpoint(
-                  requireDeclarations(call.provider(), account),
-                  account,
-                  call.credentialFingerprint())
-              : endpoints.getEndpoint(
-                  requireDeclarations(call.provider(), account), account, token);
+          endpoints.getEndpoint(
+              requireDeclarations(call.provider(), account),
+              account,
+              token,
+              call.credentialFingerprint());
       exchange = Objects.requireNonNull(buildExchange(call, endpoint), "exchange");
     } catch (Throwable e) { // A connector's libraries can throw any Error.
       Evidence refusal =
@@ -221,10 +221,8 @@ public final class HttpProviderGateway implements ProviderGateway {
       return 0;
     }
     try {
-      ProviderDefinition declared = requireDeclarations(provider, account);
-      return Resolvers.usesResolver(provider, account)
-          ? budgets.tokens.getFingerprint(ResolverSettings.of(provider), account)
-          : endpoints.getEndpoint(declared, account, 0).credentialFingerprint();
+      Endpoint endpoint = findEndpoint(provider, account, 0);
+      return endpoint == null ? UNREADABLE_CREDENTIALS : endpoint.credentialFingerprint();
     } catch (Throwable e) {
       return UNREADABLE_CREDENTIALS; // The call's evidence reports the error.
     }
@@ -232,35 +230,81 @@ public final class HttpProviderGateway implements ProviderGateway {
 
   @Override
   public boolean hasSecrets(ProviderDefinition provider, String account, long fingerprint) {
-    if (Resolvers.usesResolver(provider, account)) {
-      return fingerprint == 0 || fingerprint == getCredentialFingerprint(provider, account);
+    if (fingerprint == 0 && Resolvers.usesResolver(provider, account)) {
+      return true;
     }
     try {
-      endpoints.getEndpoint(requireDeclarations(provider, account), account, fingerprint);
-      return true;
+      return findEndpoint(provider, account, fingerprint) != null;
     } catch (Throwable e) { // A connector's libraries can throw any Error.
       return false;
     }
   }
 
-  private Exchange buildExchange(ProviderCall providerCall, Endpoint endpoint) {
+  @Override
+  public List<Long> listSecretDigests(ProviderDefinition provider, String account) {
+    try {
+      Endpoint endpoint = findEndpoint(provider, account, 0);
+      return endpoint == null ? List.of() : endpoint.redactor().getDigests();
+    } catch (Throwable e) {
+      return List.of(); // No request is made.
+    }
+  }
+
+  @Override
+  public String findRepinConflict(
+      ProviderDefinition pinned, ProviderDefinition current, ProviderCall send) {
+    String account = send.obligation().getRequest().getAccount();
+    Endpoint endpoint = null;
+    try {
+      endpoint = Objects.requireNonNull(findEndpoint(current, account, 0), "token");
+      Map<String, String> pinnedSettings =
+          ProviderSettings.getSettings(addLocalDeclarations(pinned), account);
+      return RepinCheck.findConflict(
+          endpoint.connector(),
+          createCall(send, ContractMessages.fromMessage(pinned.getContract()), endpoint.settings()),
+          pinnedSettings);
+    } catch (Throwable e) { // A connector's libraries can throw any Error.
+      return (endpoint == null ? Redactor.NONE : endpoint.redactor())
+          .redactText("they cannot build its calls: " + e.getMessage());
+    }
+  }
+
+  /**
+   * Returns null if the resolver has given no token yet, and otherwise uses its last one. Throws as
+   * {@link EndpointCache#getEndpoint} does.
+   */
+  private @Nullable Endpoint findEndpoint(
+      ProviderDefinition provider, String account, long fingerprint) {
+    ProviderDefinition declared = requireDeclarations(provider, account);
+    if (!Resolvers.usesResolver(provider, account)) {
+      return endpoints.getEndpoint(declared, account, null, fingerprint);
+    }
+    TokenCache.Token token = budgets.tokens.findLastToken(ResolverSettings.of(provider), account);
+    return token == null ? null : endpoints.getEndpoint(declared, account, token, fingerprint);
+  }
+
+  private Call createCall(
+      ProviderCall providerCall, Contract contract, Map<String, String> settings) {
     ObligationRequest request = providerCall.obligation().getRequest();
-    var call =
-        new Call(
-            providerCall.obligation().getIdempotencyKey(),
-            providerCall.id().stream(),
-            request.getTarget(),
-            request.getPayloadJson().isEmpty() ? "null" : request.getPayloadJson().toStringUtf8(),
-            request.getAccount(),
-            providerCall.recordedAtMs(),
-            clock.getWallMs(),
-            providerCall.handle(),
-            providerCall.pageCursor(),
-            providerCall.notAfterMs(),
-            providerCall.sendAges().map(ages -> convertAges(ages, providerCall.provider())),
-            endpoint.contract(),
-            endpoint.settings(),
-            request.getOperation());
+    return new Call(
+        providerCall.obligation().getIdempotencyKey(),
+        providerCall.id().stream(),
+        request.getTarget(),
+        request.getPayloadJson().isEmpty() ? "null" : request.getPayloadJson().toStringUtf8(),
+        request.getAccount(),
+        providerCall.recordedAtMs(),
+        clock.getWallMs(),
+        providerCall.handle(),
+        providerCall.pageCursor(),
+        providerCall.notAfterMs(),
+        providerCall.sendAges().map(ages -> convertAges(ages, providerCall.provider())),
+        contract,
+        settings,
+        request.getOperation());
+  }
+
+  private Exchange buildExchange(ProviderCall providerCall, Endpoint endpoint) {
+    Call call = createCall(providerCall, endpoint.contract(), endpoint.settings());
     Connector connector = endpoint.connector();
     if (!call.operation().isEmpty()) {
       Set<String> operations = connector.listOperations(call.settings());
@@ -277,6 +321,9 @@ public final class HttpProviderGateway implements ProviderGateway {
         && providerCall.checksPayloadFields()
         && connector instanceof PayloadSchema schema) {
       schema.rejectUnknownFields(call);
+      if (providerCall.checksNestedFields()) {
+        schema.rejectUnknownNestedFields(call);
+      }
     }
     return exchange;
   }

@@ -6,13 +6,26 @@ import io.netty.buffer.Unpooled;
 import java.util.Set;
 
 /**
- * Shortens a JSON text that arrives in chunks: drops whitespace, and truncates each string to a
- * length at which a result that contains it is still too long for a short result.
+ * Shortens a JSON text that arrives in chunks: drops whitespace, and truncates each string and
+ * nested array to a length at which a result that contains it is still too long for a short result.
+ * Once half of the output's limit is used, that also applies to every array, and every object
+ * except the root.
  */
 final class JsonAbridger {
   private static final int MAX_STRING_LENGTH = 2 * Limits.MAX_SHORT_RESULT_BYTES;
   private static final int UNICODE_ESCAPE_DIGIT_COUNT = 4;
   private static final Set<Byte> BYTE_ORDER_MARK = Set.of((byte) 0xEF, (byte) 0xBB, (byte) 0xBF);
+
+  /** A deeper text is no readable JSON, and its values count as parts of the last one. */
+  private static final int MAX_DEPTH = 1_024;
+
+  /** Where each open array or object starts in the output. */
+  private final int[] startIndexes = new int[MAX_DEPTH];
+
+  private long depth;
+
+  /** The depth of the array or object whose remaining values are dropped, or 0. */
+  private long cutDepth;
 
   private final ByteBuf output = Unpooled.buffer();
   private boolean isOtherText;
@@ -25,7 +38,7 @@ final class JsonAbridger {
   ByteBuf appendChunk(ByteBuf chunk) {
     for (int index = chunk.readerIndex(); index < chunk.writerIndex() && !isOtherText; index++) {
       byte next = chunk.getByte(index);
-      if (inString ? scanStringByte(next) : scanStructureByte(next)) {
+      if (inString ? scanStringByte(next) && cutDepth == 0 : scanStructureByte(next)) {
         output.writeByte(next);
       }
     }
@@ -43,7 +56,30 @@ final class JsonAbridger {
     isOtherText = !output.isReadable() && next != '{' && next != '[';
     inString = next == '"';
     stringLength = 0;
-    return !isOtherText;
+    if (next == '{' || next == '[') {
+      if (depth < MAX_DEPTH) {
+        startIndexes[(int) depth] = output.writerIndex();
+      }
+      depth++;
+    } else if (next == '}' || next == ']') {
+      cutDepth = depth-- == cutDepth ? 0 : cutDepth;
+    } else if (next == ',' && cutDepth == 0 && isContainerFull()) {
+      cutDepth = depth;
+    }
+    return !isOtherText && cutDepth == 0;
+  }
+
+  private boolean isContainerFull() {
+    if (depth < 1 || depth > MAX_DEPTH) {
+      return false;
+    }
+    int startIndex = startIndexes[(int) depth - 1];
+    // A lookup searches the list of a page, whose entries can have long strings.
+    boolean isNestedArray = output.getByte(startIndex) == '[' && depth > 2;
+    boolean isRootObject = output.getByte(startIndex) == '{' && depth == 1;
+    return output.writerIndex() - startIndex > MAX_STRING_LENGTH
+        && (isNestedArray
+            || (!isRootObject && output.writerIndex() > ActiveCall.MAX_RESPONSE_BYTES / 2));
   }
 
   /** Returns whether to keep {@code next}. An escape sequence is kept or dropped whole. */

@@ -7,4 +7,7 @@ import dev.surety.sdk.connector.InvalidObligationException;
 public interface PayloadSchema {
   /** Throws {@link InvalidObligationException} if a request would drop a field with a value. */
   void rejectUnknownFields(Call call);
+
+  /** The same for values below the top level, which releases up to 0.4.0 dropped. */
+  default void rejectUnknownNestedFields(Call call) {}
 }

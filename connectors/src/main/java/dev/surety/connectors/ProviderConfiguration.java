@@ -1,5 +1,6 @@
 package dev.surety.connectors;
 
+import dev.surety.core.effect.Contracts;
 import dev.surety.core.effect.ReplyDeclarations;
 import dev.surety.core.effect.Resolvers;
 import dev.surety.protocol.AccountDefinition;
@@ -218,7 +219,13 @@ public final class ProviderConfiguration {
       throw new ConfigurationException(
           "the connector " + connector.getName() + " cannot be repeatable");
     }
-    return ContractMessages.toMessage(declared);
+    dev.surety.protocol.Contract contract = ContractMessages.toMessage(declared);
+    if (contract.getEnforcesDeadline() && !Contracts.offersEvidence(contract)) {
+      throw new ConfigurationException(
+          "enforces_deadline requires key_retention, lookup_lag or abort. Without them, no call"
+              + " can use the deadline to end a doubt, so leave it out");
+    }
+    return contract;
   }
 
   private static void validateContract(

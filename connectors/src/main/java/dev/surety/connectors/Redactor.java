@@ -8,8 +8,11 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Set;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -48,12 +51,25 @@ final class Redactor {
           "&(?:amp;){0,2}(?:#x0*([0-9a-f]{1,4})|#0*([0-9]{1,5})|[a-z]{2,8});",
           Pattern.CASE_INSENSITIVE);
 
+  /** A percent, JSON or numeric HTML escape. The groups are hexadecimal, decimal and literal. */
+  private static final Pattern ESCAPE =
+      Pattern.compile(
+          "(?:%(?:25)?|\\\\{1,7}+u00|&(?:amp;){0,2}#x0{0,2}(?=..;))(\\p{XDigit}{2})(?:(?<=#x..|#x0..|#x00..);)?"
+              + "|&(?:amp;){0,2}#0*+(\\d{2,3});|\\\\{1,7}+(/)");
+
+  private static final Pattern HEX_RUN =
+      Pattern.compile("\\p{XDigit}{%d,}+".formatted(2 * SecretDigests.MIN_LENGTH));
+
+  private final List<String> secrets;
+  private final List<Long> digests;
   private final List<String> encodedSecrets;
 
   /** No shorter run of base64 can hold a secret. */
   private final int minRunLength;
 
   Redactor(Collection<String> secrets) {
+    this.secrets = List.copyOf(secrets);
+    digests = SecretDigests.listDigests(secrets);
     encodedSecrets =
         secrets.stream()
             .flatMap(Redactor::listEncodings)
@@ -66,6 +82,58 @@ final class Redactor {
             .mapToInt(secret -> secret.length() * 4 / 3)
             .min()
             .orElse(Integer.MAX_VALUE);
+  }
+
+  List<Long> getDigests() {
+    return digests;
+  }
+
+  /** Returns a redactor that also knows each secret in {@code text} with one of the digests. */
+  Redactor addEchoedSecrets(String text, List<Long> sentDigests) {
+    if (digests.containsAll(sentDigests)) {
+      return this;
+    }
+    Set<Long> unknownDigests = new HashSet<>(sentDigests);
+    digests.forEach(unknownDigests::remove);
+    Set<String> all = new HashSet<>(secrets);
+    collectSecrets(text, unknownDigests, MAX_DECODING_DEPTH, all);
+    return new Redactor(all);
+  }
+
+  private static void collectSecrets(String text, Set<Long> digests, int depth, Set<String> found) {
+    found.addAll(SecretDigests.findSecrets(text, digests));
+    String unescaped = ESCAPE.matcher(text).replaceAll(Redactor::decodeCharacter);
+    if (unescaped.length() < text.length()) {
+      found.addAll(SecretDigests.findSecrets(unescaped, digests));
+    }
+    Matcher digits = HEX_RUN.matcher(text);
+    while (digits.find()) {
+      for (int startIndex = digits.start(); startIndex < digits.start() + 2; startIndex++) {
+        byte[] data =
+            HexFormat.of()
+                .parseHex(text, startIndex, digits.end() - (digits.end() - startIndex) % 2);
+        found.addAll(SecretDigests.findSecrets(new String(data, US_ASCII), digests));
+      }
+    }
+    Matcher run = BASE64_RUN.matcher(text);
+    while (depth > 0 && run.find()) {
+      if (run.end() - run.start() >= SecretDigests.MIN_LENGTH * 4 / 3) {
+        for (String data : decodeRun(run.group(), SecretDigests.MIN_LENGTH)) {
+          collectSecrets(data, digests, depth - 1, found);
+        }
+      }
+    }
+  }
+
+  private static String decodeCharacter(MatchResult escape) {
+    if (escape.group(3) != null) {
+      return escape.group(3);
+    }
+    int code =
+        escape.group(1) != null
+            ? Integer.parseInt(escape.group(1), 16)
+            : Integer.parseInt(escape.group(2));
+    return Matcher.quoteReplacement(Character.toString(code));
   }
 
   String redactText(String text) {
@@ -121,6 +189,10 @@ final class Redactor {
    * the base64. An escaped secret is printable, so binary data costs no search.
    */
   List<String> decodeRun(String run) {
+    return decodeRun(run, minRunLength * 3 / 4);
+  }
+
+  private static List<String> decodeRun(String run, int minTextLength) {
     String digits =
         run.indexOf('%') < 0 && run.indexOf('\\') < 0
             ? run
@@ -133,7 +205,7 @@ final class Redactor {
       for (int startIndex = 0, index = 0; index <= data.length; index++) {
         if (index == data.length
             || (data[index] < ' ' && data[index] != '\n' && data[index] != '\r')) {
-          if (index - startIndex >= minRunLength * 3 / 4) {
+          if (index - startIndex >= minTextLength) {
             texts.add(new String(data, startIndex, index - startIndex, US_ASCII));
           }
           startIndex = index + 1;

@@ -4,6 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_16BE;
 import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.core.JsonPointer;
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.surety.protocol.Limits;
+import dev.surety.sdk.connector.ProviderResponse;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufInputStream;
 import io.netty.buffer.ByteBufUtil;
@@ -14,9 +18,14 @@ import io.netty.handler.codec.http.HttpUtil;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.Charset;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.InflaterInputStream;
@@ -25,38 +34,87 @@ import java.util.zip.InflaterInputStream;
  * The body of a response as the text that a connector reads.
  *
  * @param hasInvalidBytes whether U+FFFD in {@code text} replaces bytes of no known charset
- * @param pruned whether {@link JsonPruner} or {@link JsonAbridger} has dropped a part
+ * @param cutPointers the arrays and objects that {@link JsonPruner} has cut
+ * @param abridged whether other parts may be cut too
  */
-record ReplyBody(String text, boolean hasInvalidBytes, boolean pruned) {
+record ReplyBody(
+    String text, boolean hasInvalidBytes, List<JsonPointer> cutPointers, boolean abridged) {
+  /** Stands for a body that no pruning makes small enough. It reads as unreadable JSON. */
+  static final ReplyBody DISCARDED = new ReplyBody("{\"\"}", false, List.of(), true);
+
   /** Requests ask for no compression, so a reply's reservation does not count this memory. */
-  private static final int MAX_DECOMPRESSED_BYTES = 1 << 20;
+  private static final int MAX_DECOMPRESSED_BYTES = ActiveCall.MAX_RESPONSE_BYTES;
 
   /** Throws if the body cannot be decoded, in which case the response proves nothing. */
   static ReplyBody decodeBody(HttpResponse response, ByteBuf received) throws IOException {
     if (!received.isReadable()) {
-      return new ReplyBody("", false, false);
+      return new ReplyBody("", false, List.of(), false);
     }
     ByteBuf bytes = received;
     for (String coding : listCodings(response).reversed()) {
       bytes = decompressBytes(coding, bytes);
+      if (bytes.readableBytes() > MAX_DECOMPRESSED_BYTES) {
+        return DISCARDED;
+      }
     }
     Charset charset = selectCharset(response, bytes);
     String text = bytes.toString(charset);
     text = text.startsWith("\uFEFF") ? text.substring(1) : text;
-    Optional<String> pruned = JsonPruner.pruneJson(text);
-    return new ReplyBody(
-        pruned.orElse(text),
-        text.indexOf('\uFFFD') >= 0 && !ByteBufUtil.isText(bytes, charset),
-        pruned.isPresent());
+    boolean hasInvalidBytes = text.indexOf('\uFFFD') >= 0 && !ByteBufUtil.isText(bytes, charset);
+    return JsonPruner.pruneJson(text)
+        .map(result -> new ReplyBody(result.text(), hasInvalidBytes, result.cutPointers(), false))
+        .orElse(DISCARDED);
   }
 
-  ReplyBody markPruned() {
-    return new ReplyBody(text, hasInvalidBytes, true);
+  ReplyBody markAbridged() {
+    return new ReplyBody(text, hasInvalidBytes, cutPointers, true);
+  }
+
+  /** Whether {@link JsonPruner} or {@link JsonAbridger} has dropped a part. */
+  boolean pruned() {
+    return abridged || !cutPointers.isEmpty();
+  }
+
+  /**
+   * Returns the size up to which {@code result} is known to have lost nothing.
+   *
+   * @param response has this body
+   */
+  int getMaxResultBytes(ProviderResponse response, JsonNode result) {
+    if (!pruned()) {
+      return Limits.MAX_RESULT_BYTES;
+    }
+    Set<JsonNode> cutNodes = Collections.newSetFromMap(new IdentityHashMap<>());
+    cutPointers.forEach(pointer -> cutNodes.add(response.getJson().at(pointer)));
+    if (containsNode(result, cutNodes::contains)) {
+      return 0;
+    }
+    @SuppressWarnings("ReferenceEquality") // A connector's copy of a cut part would be equal too.
+    boolean isPart =
+        result.isValueNode() || containsNode(response.getJson(), node -> node == result);
+    // What JsonAbridger has cut is still longer than the short limit.
+    return isPart && !abridged ? Limits.MAX_RESULT_BYTES : Limits.MAX_SHORT_RESULT_BYTES;
+  }
+
+  private static boolean containsNode(JsonNode root, Predicate<JsonNode> predicate) {
+    var pending = new ArrayDeque<>(List.of(root));
+    while (!pending.isEmpty()) {
+      JsonNode node = pending.removeLast();
+      if (predicate.test(node)) {
+        return true;
+      }
+      node.forEach(pending::add);
+    }
+    return false;
   }
 
   /** Whether JSON syntax in the body, which starts with {@code prefix}, would be ASCII bytes. */
   static boolean isAsciiCompatible(HttpResponse response, ByteBuf prefix) {
-    return listCodings(response).isEmpty() && detectWideCharset(prefix).isEmpty();
+    return !isCompressed(response) && detectWideCharset(prefix).isEmpty();
+  }
+
+  static boolean isCompressed(HttpResponse response) {
+    return !listCodings(response).isEmpty();
   }
 
   /** Returns the compressions in the order in which the sender applied them. */
@@ -80,11 +138,7 @@ record ReplyBody(String text, boolean hasInvalidBytes, boolean pruned) {
           case "deflate" -> new InflaterInputStream(new ByteBufInputStream(bytes));
           default -> throw new IOException("unsupported coding \"" + coding + '"');
         }) {
-      byte[] result = input.readNBytes(MAX_DECOMPRESSED_BYTES + 1);
-      if (result.length > MAX_DECOMPRESSED_BYTES) {
-        throw new IOException("the decompressed body exceeds " + MAX_DECOMPRESSED_BYTES + " bytes");
-      }
-      return Unpooled.wrappedBuffer(result);
+      return Unpooled.wrappedBuffer(input.readNBytes(MAX_DECOMPRESSED_BYTES + 1));
     }
   }
 

@@ -1,8 +1,10 @@
 package dev.surety.connectors;
 
 import dev.surety.core.effect.Contracts;
+import dev.surety.core.effect.Resolvers;
 import dev.surety.core.port.Clock;
 import dev.surety.core.port.ProviderCall;
+import dev.surety.protocol.CallKind;
 import dev.surety.protocol.EvidenceKind;
 import dev.surety.protocol.ProviderDefinition;
 import dev.surety.protocol.RefusalScope;
@@ -67,9 +69,13 @@ record ResolvedTokens(TokenCache cache, EventLoop eventLoop, Clock clock) {
       String error = cache.getStatus(settings, account, clock).error();
       problem = error.isEmpty() ? "the resolver has not answered yet" : error;
     } else if (call.credentialFingerprint() != 0
-        && call.credentialFingerprint() != token.fingerprint) {
+        && !Resolvers.haveSameAccountId(call.credentialFingerprint(), token.fingerprint)) {
       cache.expireUnlessRecent(token, clock);
       problem = "the resolver reports another account_id than the obligation is pinned to";
+    } else if (call.kind() == CallKind.CALL_KIND_SEND
+        && !call.secretDigests().isEmpty()
+        && !call.secretDigests().containsAll(token.digests)) {
+      problem = "the token was renewed after the attempt was committed";
     } else {
       onToken.accept(token);
       return;
@@ -92,6 +98,14 @@ record ResolvedTokens(TokenCache cache, EventLoop eventLoop, Clock clock) {
     if (response.getStatus() != 401
         && !(isMisconfigured && evidence.scope() == Evidence.Scope.ACCOUNT)) {
       token.isUnproven = false;
+      // Some providers reject a dead token as they do one forbidden resource, or with a 2xx.
+      if (isMisconfigured
+          || evidence.kind() == Evidence.Kind.REFUSED
+          || evidence.kind() == Evidence.Kind.UNCONFIRMED
+          || response.getStatus() == 400
+          || response.getStatus() == 403) {
+        cache.renewEarly(token);
+      }
       return evidence;
     }
     cache.rejectToken(token);

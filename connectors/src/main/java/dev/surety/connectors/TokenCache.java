@@ -6,7 +6,6 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import dev.surety.connectors.ResolverClient.ResolverException;
 import dev.surety.core.port.Clock;
 import dev.surety.core.port.CredentialStatus;
-import dev.surety.core.port.ProviderGateway;
 import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
@@ -52,12 +51,13 @@ final class TokenCache {
     final String value;
     final String previousValue;
     final long fingerprint;
+    final List<Long> digests;
 
     /** Its predecessor was rejected, and no request has got past the provider's check with it. */
     volatile boolean isUnproven;
 
     private final long resolvedNs;
-    private final long renewalNs;
+    private long renewalNs;
     private long endNs;
     private boolean isRejected;
 
@@ -69,6 +69,7 @@ final class TokenCache {
               : previous.value.equals(value) ? previous.previousValue : previous.value;
       fingerprint =
           Secrets.computeFingerprint(new TreeMap<>(Map.of("account_id", reply.accountId())));
+      digests = SecretDigests.listDigests(List.of(value));
       isUnproven = previous != null && previous.isRejected;
       resolvedNs = nowNs;
       renewalNs = nowNs + validNs / 4 * 3;
@@ -127,12 +128,10 @@ final class TokenCache {
         false, entry == null || entry.error.isEmpty() ? key.resolver.error : entry.error);
   }
 
-  /** Identifies the account_id of the last token, also after that has expired. */
-  synchronized long getFingerprint(ResolverSettings settings, String account) {
+  /** Returns the account's last token, also after it has expired. */
+  synchronized @Nullable Token findLastToken(ResolverSettings settings, String account) {
     Entry entry = entries.get(createKey(settings, account));
-    return entry == null || entry.token == null
-        ? ProviderGateway.UNREADABLE_CREDENTIALS
-        : entry.token.fingerprint;
+    return entry == null ? null : entry.token;
   }
 
   /** Returns the token for a call, if it is valid. A use in its last quarter renews it. */
@@ -174,6 +173,12 @@ final class TokenCache {
     if (clock.getMonotonicNs() - token.resolvedNs > MILLISECONDS.toNanos(MAX_RETRY_MS)) {
       token.endNs = Long.MIN_VALUE;
     }
+  }
+
+  /** Makes the next use renew {@code token}, which stays valid in case the resolver fails. */
+  synchronized void renewEarly(Token token) {
+    token.renewalNs =
+        Math.min(token.renewalNs, token.resolvedNs + MILLISECONDS.toNanos(MAX_RETRY_MS));
   }
 
   synchronized long getByteCount() {

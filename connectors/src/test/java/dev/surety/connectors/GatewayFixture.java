@@ -20,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /**
  * A gateway on its own event loop, and a scripted provider. The fields describe the next call. Only
@@ -47,6 +48,8 @@ final class GatewayFixture implements Clock, AutoCloseable {
   ProviderDefinition provider;
   long credentialFingerprint;
   boolean checksPayloadFields = true;
+  boolean checksNestedFields = true;
+  List<Long> secretDigests = List.of();
   volatile long monotonicNs;
 
   private final ConnectorRegistry registry;
@@ -95,22 +98,42 @@ final class GatewayFixture implements Clock, AutoCloseable {
     context.runOnContext(ignored -> monotonicNs = nextNs);
   }
 
+  private ProviderCall createCall(CallKind kind) {
+    return new ProviderCall(
+        kind,
+        provider,
+        credentialFingerprint,
+        new ObligationId(stream, 0),
+        obligation.setRequest(request).build(),
+        getWallMs(),
+        handle,
+        pageCursor,
+        notAfterMs,
+        sendAges,
+        checksPayloadFields,
+        checksNestedFields,
+        secretDigests,
+        getMonotonicNs() + leaseNs,
+        tryStartPermit);
+  }
+
+  String findRepinConflict(ProviderDefinition pinned) {
+    return callOnEventLoop(
+        () -> gateway.findRepinConflict(pinned, provider, createCall(CallKind.CALL_KIND_SEND)));
+  }
+
+  List<Long> listSecretDigests() {
+    return callOnEventLoop(() -> gateway.listSecretDigests(provider, request.getAccount()));
+  }
+
+  private <T> T callOnEventLoop(Supplier<T> function) {
+    var result = new CompletableFuture<T>();
+    context.runOnContext(ignored -> result.complete(function.get()));
+    return result.join();
+  }
+
   CompletableFuture<Evidence> startCall(CallKind kind) {
-    var call =
-        new ProviderCall(
-            kind,
-            provider,
-            credentialFingerprint,
-            new ObligationId(stream, 0),
-            obligation.setRequest(request).build(),
-            getWallMs(),
-            handle,
-            pageCursor,
-            notAfterMs,
-            sendAges,
-            checksPayloadFields,
-            getMonotonicNs() + leaseNs,
-            tryStartPermit);
+    ProviderCall call = createCall(kind);
     var result = new CompletableFuture<Evidence>();
     context.runOnContext(
         ignored -> {

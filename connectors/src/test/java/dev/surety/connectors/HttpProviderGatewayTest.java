@@ -373,11 +373,14 @@ class HttpProviderGatewayTest {
   }
 
   @Test
-  void reportsAnOversizedStructureAsUnknown() {
+  void readsTheStateAfterAnOversizedArray() {
     String padding = "1,".repeat(ActiveCall.MAX_RESPONSE_BYTES / 2);
     String body = "{\"padding\":[" + padding + "1],\"state\":\"declined\"}";
 
-    assertThat(getKindName(fixture.runCall(CALL_KIND_SEND, 200, body))).isEqualTo("UNKNOWN");
+    assertThat(getKindName(fixture.runCall(CALL_KIND_SEND, 200, body))).isEqualTo("DECLINED");
+    String fields = "\"a\":1,".repeat(ActiveCall.MAX_RESPONSE_BYTES / 4);
+    assertThat(getKindName(fixture.runCall(CALL_KIND_SEND, 200, "{" + fields + body.substring(1))))
+        .isEqualTo("UNKNOWN");
   }
 
   @Test

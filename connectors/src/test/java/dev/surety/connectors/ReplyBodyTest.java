@@ -8,6 +8,7 @@ import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.surety.protocol.Evidence;
 import dev.surety.protocol.EvidenceKind;
 import dev.surety.protocol.Limits;
@@ -243,6 +244,25 @@ class ReplyBodyTest {
                     EvidenceKind.EVIDENCE_KIND_UNKNOWN, message, new Redactor(List.of(secret)))
                 .getMessage())
         .doesNotContain("s3", "tail");
+  }
+
+  @Test
+  void keepsEmojiAndUnpairedSurrogatesWithinTheLimit() throws IOException {
+    String text = "\uD83D\uDE00".repeat(100_000);
+
+    Evidence evidence =
+        fixture.runCall(CALL_KIND_SEND, 200, "[\"" + text + "\",\"\\ud83da\\ude00\\ud83d\"]");
+
+    assertThat(new ObjectMapper().readValue(evidence.getResultJson().toByteArray(), String[].class))
+        .containsExactly(text, "\uD83Da\uDE00\uD83D");
+  }
+
+  @Test
+  void takesNoUnreadableDeclineForASuccess() {
+    assertThat(
+            getKindName(
+                fixture.runCall(CALL_KIND_SEND, 200, "{\"state\": \"declined\",\"a\":NaN}")))
+        .isEqualTo("UNKNOWN");
   }
 
   /** The end of the connection delimits {@code body}. */

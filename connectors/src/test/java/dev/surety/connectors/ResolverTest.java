@@ -4,6 +4,7 @@ import static dev.surety.connectors.GatewayFixture.getKindName;
 import static dev.surety.protocol.CallKind.CALL_KIND_SEND;
 import static dev.surety.protocol.RefusalScope.REFUSAL_SCOPE_ACCOUNT;
 import static dev.surety.protocol.RefusalScope.REFUSAL_SCOPE_CALL;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -11,11 +12,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.surety.core.port.ProviderGateway;
 import dev.surety.protocol.Evidence;
 import java.io.IOException;
+import java.net.URLEncoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.Base64;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -233,6 +238,75 @@ class ResolverTest {
   void refusesABadSection(String entries, String message) {
     assertThatThrownBy(() -> fixture.configure(HTTP + ", credentials: {" + entries + "}"))
         .hasMessageContaining(message);
+  }
+
+  @Test
+  void redactsATokenThatOnlyAnotherProcessHasHad() {
+    String lostToken = "xoxb-lost/token+0123456789";
+    addToken("xoxb-current-token", "T1", "");
+    fixture.resolveCredentials();
+    fixture.secretDigests =
+        Stream.concat(
+                SecretDigests.listDigests(List.of(lostToken)).stream(),
+                fixture.listSecretDigests().stream())
+            .toList();
+
+    for (String echo :
+        List.of(
+            lostToken,
+            lostToken.replace("/", "\\/"),
+            lostToken.replace("+", "\\u002B"),
+            lostToken.replace("/", "&#x2F;").replace("+", "&#43;"),
+            URLEncoder.encode(lostToken, UTF_8),
+            HexFormat.of().formatHex(lostToken.getBytes(UTF_8)),
+            Base64.getEncoder().encodeToString(("a:" + lostToken).getBytes(UTF_8)))) {
+      Evidence evidence = fixture.runCall(CALL_KIND_SEND, 200, "{\"a\":\"Bearer " + echo + "\"}");
+      assertThat(evidence.getResultJson().toStringUtf8())
+          .as(echo)
+          .matches("\\{\"a\":\"Bearer \\w{0,3}\\[redacted][\\w=]{0,3}\"}");
+    }
+  }
+
+  @Test
+  void sendsNoTokenWhoseDigestTheAttemptLacks() {
+    addToken("xoxb-renewed-token", "T1", "");
+    fixture.secretDigests = SecretDigests.listDigests(List.of("xoxb-committed-token"));
+    fixture.server.addResponse(200, "{}");
+
+    assertThat(fixture.runCall(CALL_KIND_SEND).getMessage()).contains("renewed after the attempt");
+    assertThat(fixture.server.requests).isEmpty();
+  }
+
+  @Test
+  void pinsADoubtToAStaticTokenBesideAResolvedSigningSecret() throws IOException {
+    String entries =
+        HTTP
+            + credentials.replace("cache_ttl", "setting: secret, cache_ttl")
+            + ", token: 'file:%s'";
+    Path tokenFile = Files.writeString(directory.resolve("token"), "first-account");
+    fixture.configure(entries.formatted(tokenFile));
+    addToken("whsec_" + "A".repeat(32), "T1", "");
+    fixture.resolveCredentials();
+    fixture.credentialFingerprint = fixture.readCredentialFingerprint();
+
+    Files.writeString(tokenFile, "second-account");
+    fixture.configure(entries.formatted(tokenFile));
+
+    assertThat(fixture.readCredentialFingerprint()).isNotEqualTo(fixture.credentialFingerprint);
+    assertThat(sendForToken()).isEqualTo("first-account");
+  }
+
+  @Test
+  void renewsATokenAfterARefusalAndUsesItMeanwhile() throws InterruptedException {
+    addToken("first-token", "T1", "");
+    assertThat(getKindName(fixture.runCall(CALL_KIND_SEND, 400, ""))).isEqualTo("REFUSED");
+    advanceSeconds(9);
+    var requested = new CountDownLatch(1);
+    resolver.addAction(socket -> requested.countDown());
+
+    assertThat(sendForToken()).isEqualTo("first-token");
+
+    assertThat(requested.await(20, SECONDS)).isTrue();
   }
 
   private void advanceSeconds(long seconds) {

@@ -4,6 +4,7 @@ import static dev.surety.connectors.GatewayFixture.KEY;
 import static dev.surety.connectors.GatewayFixture.getKindName;
 import static dev.surety.protocol.CallKind.CALL_KIND_LOOKUP;
 import static dev.surety.protocol.CallKind.CALL_KIND_SEND;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,6 +15,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -62,6 +65,7 @@ class RestConnectorTest {
           {"id":"a/../.."} | INVALID | path: a value makes a segment
           {"id":""}        | INVALID | {payload.id} is empty
           {"id":1,"x":2}   | INVALID | cannot send the fields [x]
+          {"id":1,"x":{}}  | INVALID | cannot send the fields [x]
           {"id":{}}        | REFUSED | {payload.id}: expected a string
           {"ID":1}         | REFUSED | {payload.id}: expected a string
           """)
@@ -121,6 +125,11 @@ class RestConnectorTest {
           422 | {"error":"bad"}                 | INVALID       | bad
           422 | {"ok":false}                    | DECLINED      |
           200 | {"ok":false,"done":1}           | UNKNOWN       |
+          200 | {"ok":false,"score":NaN}        | UNKNOWN       |
+          200 | {"ok":false,"a":1,"a":2}        | UNKNOWN       |
+          200 | Warning: {"ok":false}           | UNKNOWN       |
+          200 | ''                              | APPLIED       |
+          422 | <html>                          | INVALID       |
           201 | {"state":"applied"}             | UNKNOWN       |
           402 | {"state":"declined"}            | REFUSED       |
           404 | <html>                          | REFUSED       |
@@ -197,7 +206,8 @@ class RestConnectorTest {
           $LOOKUPS | $POST, lookup: {path: /a, success: {statuses: [200]}, absent: {statuses: [404]}} | has to name the effect
           $LOOKUPS | $POST, lookup: {path: '/{target}', success: {statuses: [200]}} | default.lookup.absent: is required
           $LIFETIME, abort: true | $POST | requires an abort
-          $LIFETIME, enforces_deadline: true | $POST | enforces_deadline requires {not_after_ms}
+          $LIFETIME, enforces_deadline: true | $POST | enforces_deadline requires key_retention, lookup_lag or abort
+          $LIFETIME, enforces_deadline: true, key_retention: 1h | $POST, idempotent: true | enforces_deadline requires {not_after_ms}
           $LIFETIME | $POST, pending: {statuses: [202]} | pending requires a lookup
           $LIFETIME | $POST, declined: {statuses: [402], final_for_key: true} | final_for_key requires key_retention
           repeatable: true | $POST | repeatable requires request_lifetime
@@ -271,7 +281,11 @@ class RestConnectorTest {
 
   @Test
   void checksTheOperationsOfAnAccountAgainstTheContract() {
-    fixture.configure(createEntries("key_retention: 1h", POST + ", idempotent: true"));
+    assertThatThrownBy(
+            () ->
+                fixture.configure(createEntries("key_retention: 1h", POST + ", idempotent: true")))
+        .hasMessageContaining("`idempotent: true` requires request_lifetime");
+    fixture.configure(createEntries("key_retention: 1h, " + LIFETIME, POST + ", idempotent: true"));
 
     assertThatThrownBy(
             () ->
@@ -293,6 +307,174 @@ class RestConnectorTest {
     List<ProviderDefinition> parsed = ProviderConfiguration.parse(yaml, REGISTRY);
     assertThat(parsed).containsExactly(fixture.provider);
     assertThat(yaml).contains("method: POST", "repeatable: true", "cache_ttl: 1m");
+  }
+
+  @Test
+  void refusesNestedValuesThatNoRequestSendsUnlessAnEarlierReleaseDroppedThem() {
+    configure("method: DELETE, path: '/items/{payload.items.0.id}', success: {statuses: [200]}");
+    fixture.setPayload("{\"items\":[{\"id\":\"a\",\"dry_run\":true,\"n\":null},{\"id\":\"b\"}]}");
+    fixture.server.addResponse(200, "");
+
+    Evidence evidence = fixture.runCall(CALL_KIND_SEND);
+
+    assertThat(getKindName(evidence)).isEqualTo("INVALID");
+    assertThat(evidence.getMessage()).contains("the fields [items.0.dry_run, items.1]");
+    fixture.checksNestedFields = false;
+    assertThat(getKindName(fixture.runCall(CALL_KIND_SEND))).isEqualTo("APPLIED");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          /id | {"id":"a"}             | false | "a"
+          /id | {"id":"a","score":NaN} | true  | ''
+          /id | {"other":"a"}          | true  | {"other":"a"}
+          /id | Warning {"id":"a"}     | true  | ''
+          ''  | [1,2,NaN]              | true  | ''
+          ''  | {"score":NaN}          | true  | ''
+          ''  | [OK] sent              | false | "[OK] sent"
+          """)
+  void marksAResultThatIsNotTheDeclaredOne(
+      String pointer, String body, boolean isAbridged, String result) {
+    configure(POST + (pointer.isEmpty() ? "" : ", result: " + pointer));
+
+    Evidence evidence = fixture.runCall(CALL_KIND_SEND, 200, body);
+
+    assertThat(getKindName(evidence)).isEqualTo("APPLIED");
+    assertThat(evidence.getResultAbridged()).isEqualTo(isAbridged);
+    assertThat(evidence.getResultJson().toStringUtf8()).isEqualTo(result);
+  }
+
+  @Test
+  void arrayThatTheConnectionCutsOffProvesNothing() {
+    configure(POST);
+    fixture.server.addAction(
+        socket -> {
+          socket
+              .getOutputStream()
+              .write("HTTP/1.1 200 OK\r\n\r\n[{\"id\":1},{\"id".getBytes(UTF_8));
+          socket.close();
+        });
+
+    assertThat(getKindName(fixture.runCall(CALL_KIND_SEND))).isEqualTo("UNKNOWN");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"{key}, 200, false", "{key}, 404, true", "{target}, 200, true"})
+  void onlyA2xxForTheKeyIdentifiesTheRequest(String placeholder, int status, boolean reportsState) {
+    fixture.configure(
+        createEntries(
+            LOOKUPS,
+            POST
+                + ", idempotency_key: {header: K}, lookup: {path: '/a/%s', success: {statuses: [200, 404]}, absent: {statuses: [204]}}"
+                    .formatted(placeholder)));
+
+    assertThat(fixture.runCall(CALL_KIND_LOOKUP, status, "{}").getReportsState())
+        .isEqualTo(reportsState);
+    assertThat(fixture.runCall(CALL_KIND_SEND, 200, "{}").getReportsState()).isFalse();
+  }
+
+  @Test
+  void successOfAnIdempotentOperationReportsOnlyAState() {
+    fixture.configure(createEntries("key_retention: 1h, " + LIFETIME, POST + ", idempotent: true"));
+
+    assertThat(fixture.runCall(CALL_KIND_SEND, 200, "{}").getReportsState()).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          path: /a, idempotency_key: {header: k}, headers: {V: '2'} | ''
+          path: /a, idempotency_key: {header: Other}                | they change the header K of its request
+          path: /a, idempotency_key: {field: /key}                  | they change the body of its request
+          path: /a, idempotent: true                                | they change the header K of its request
+          path: /b, idempotency_key: {header: K}                    | they change the method or the path of its request
+          """)
+  void repinRequiresTheSameRequest(String request, String conflict) {
+    String contract = "key_retention: 1h, " + LIFETIME;
+    fixture.configure(createEntries(contract, POST + ", idempotency_key: {header: K}"));
+    ProviderDefinition pinned = fixture.provider;
+
+    fixture.configure(
+        createEntries(contract, "method: POST, success: {statuses: [201]}, " + request));
+
+    assertThat(fixture.findRepinConflict(pinned)).isEqualTo(conflict);
+  }
+
+  @Test
+  void repinRequiresTheLookupOfThePinnedContract() {
+    String lookup =
+        ", lookup: {path: '/{target}', success: {statuses: [200]}, absent: {statuses: [204]}}";
+    fixture.configure(createEntries(LOOKUPS, POST + lookup));
+    ProviderDefinition pinned = fixture.provider;
+
+    configure(POST);
+
+    assertThat(fixture.findRepinConflict(pinned)).contains("lookup: the operation has none");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"500, 4000", "15, 60000", "1, 5000000"})
+  void readsTheFieldsBesideLongArrays(int arrayCount, int numberCount) {
+    configure(
+        "method: POST, path: /a, success: {pointer: /ok, values: [true]}, result: /id,"
+            + " declined: {pointer: /error, exists: true}");
+    String array = "[" + "0.25,".repeat(numberCount) + "1]";
+    String fields =
+        IntStream.range(0, arrayCount)
+            .mapToObj(index -> "\"a" + index + "\":" + array)
+            .collect(Collectors.joining(","));
+
+    Evidence evidence =
+        fixture.runCall(CALL_KIND_SEND, 200, "{\"data\":[{" + fields + "}],\"ok\":true,\"id\":7}");
+
+    assertThat(getKindName(evidence)).isEqualTo("APPLIED");
+    assertThat(evidence.getResultJson().toStringUtf8()).isEqualTo("7");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"/a/text, false", "/a/ids, true", "/a, true"})
+  void abridgesOnlyAResultThatWasCut(String pointer, boolean isAbridged) {
+    configure(POST + ", result: " + pointer);
+    String body =
+        "{\"a\":{\"text\":[\"%s\"],\"ids\":[%s1]}}"
+            .formatted("x".repeat(100_000), "1234567890,".repeat(150_000));
+
+    assertThat(fixture.runCall(CALL_KIND_SEND, 200, body).getResultAbridged())
+        .isEqualTo(isAbridged);
+  }
+
+  @Test
+  void valueThatPruningMayHaveDroppedProvesNothing() {
+    configure(POST + ", declined: {pointer: /rows/150000/ok, values: [false]}");
+    String body = "{\"rows\":[" + "{\"ok\":true},".repeat(150_000) + "{\"ok\":false}]}";
+
+    assertThat(getKindName(fixture.runCall(CALL_KIND_SEND, 200, body))).isEqualTo("UNKNOWN");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, PENDING", "true, UNKNOWN"})
+  void pageIsOnlyADoubtIfTheProviderNeverQueues(boolean neverQueues, String kind) {
+    String lookup =
+        ", lookup: {path: '/{target}', success: {statuses: [200]}, absent: {statuses: [204]}}";
+    fixture.configure(createEntries(LOOKUPS, POST + lookup) + ", never_queues: " + neverQueues);
+
+    assertThat(getKindName(fixture.runCall(CALL_KIND_SEND, 203, "<html>"))).isEqualTo(kind);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"{}, REFUSAL_SCOPE_TARGET", "<html>, REFUSAL_SCOPE_ACCOUNT"})
+  void unmatchedDocumentPausesItsTargetFirst(String body, RefusalScope scope) {
+    configure(POST);
+
+    Evidence evidence = fixture.runCall(CALL_KIND_SEND, 203, body);
+
+    assertThat(evidence.getScope()).isEqualTo(scope);
+    assertThat(evidence.getScopeUnknown()).isEqualTo(body.equals("{}"));
   }
 
   private void configure(String operation) {

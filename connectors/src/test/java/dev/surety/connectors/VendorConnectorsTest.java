@@ -76,6 +76,9 @@ class VendorConnectorsTest {
       stripe | SEND | 200 | {'id':'pi_1','object':'payment_intent','status':'requires_capture'} | UNKNOWN
       stripe | ABORT | 400 | {'error':{'payment_intent':{'id':'pi_1','status':'processing'}}} | PENDING
       stripe | LOOKUP | 404 | {'error':{'code':'resource_missing'}} | MISCONFIGURED
+      stripe | PREPARE | 404 | {'error':{'code':'resource_missing','param':'customer'}} | REFUSED
+      slack | SEND | 200 | {'ok':false,'error':'slack_connect_file_link_sharing_blocked'} | REFUSED
+      github | SEND | 403 | {'message':'Repository was archived so is read-only.'} | REFUSED
       stripe_refund | SEND | 200 | {'id':'re_1','object':'refund','status':'requires_action'} | PENDING
       stripe_refund | SEND | 200 | {'id':'re_1','object':'refund','status':'failed'} | DECLINED
       slack | SEND | 200 | {'ok':false,'error':'internal_error'} | UNKNOWN
@@ -206,8 +209,8 @@ class VendorConnectorsTest {
     Instant slackNow = Instant.now().plusSeconds(slackLeadSeconds);
     String date = DateTimeFormatter.RFC_1123_DATE_TIME.format(slackNow.atZone(ZoneOffset.UTC));
     String page =
-        "{'ok':true,'messages':[{'ts':'%d.000001'}],'response_metadata':{'next_cursor':'next'}}"
-            .formatted(slackNow.getEpochSecond() - oldestAgeSeconds);
+        "{'ok':true,'messages':[{'ts':'%d.000001'},{'ts':'%d.000001'}],'response_metadata':{'next_cursor':'next'}}"
+            .formatted(slackNow.getEpochSecond(), slackNow.getEpochSecond() - oldestAgeSeconds);
 
     Evidence evidence = fixture.runCall(CALL_KIND_LOOKUP, 200, quote(page), "Date: " + date);
     fixture.pageCursor = evidence.getHandle();
@@ -678,7 +681,10 @@ class VendorConnectorsTest {
         .isEqualTo("INCONCLUSIVE");
     assertThat(fixture.getLastRequest().line()).startsWith("PATCH ");
     assertThat(fixture.getLastRequest().body())
-        .contains(quote("'resourceVersion':'7'"), "surety.dev/WITHDRAWN");
+        .contains(quote("'resourceVersion':'7'"), "/surety.dev/WITHDRAWN");
+    String denial = "{'kind':'Status','reason':'Invalid','message':'policy denied request'}";
+    assertThat(getKindName(fixture.runCall(CALL_KIND_ABORT, 422, quote(denial))))
+        .isEqualTo("INCONCLUSIVE");
 
     fixture.pageCursor = "";
     String confirmed = barred.replace(reason, "InvalidImageName");

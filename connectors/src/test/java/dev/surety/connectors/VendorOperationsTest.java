@@ -10,8 +10,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.standardwebhooks.Webhook;
 import dev.surety.connectors.vendor.StripeChargeConnector;
+import dev.surety.core.port.ProviderCall;
 import dev.surety.protocol.CallKind;
 import dev.surety.protocol.Evidence;
+import dev.surety.protocol.RefusalScope;
 import dev.surety.sdk.connector.Call;
 import dev.surety.sdk.connector.Contract;
 import java.io.IOException;
@@ -20,9 +22,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
@@ -335,6 +340,63 @@ class VendorOperationsTest {
   void pausesNoAccountForA410WithoutASigningSecret() throws IOException {
     configure("http", "", "{}");
     assertThat(getKindName(runCall(CALL_KIND_SEND, 410, ""))).isEqualTo("REFUSED");
+  }
+
+  @Test
+  void searchesBeyondTheDateHeaderForTheKey() throws IOException {
+    configure("github", "comment", "{'number':7,'body':'a'}");
+    fixture.sendAges = Optional.of(new ProviderCall.SendAges(1_000, 2_000));
+    runCall(CALL_KIND_LOOKUP, 200, "[]", "Link: <next>; rel=\"next\"", formatDateHeader());
+    runCall(CALL_KIND_LOOKUP, 200, "[]");
+    assertPrecedesSend(Instant.parse(getQueryParameter("since")));
+
+    configure("slack", "", "{'text':'a'}", "messages_never_deleted: true");
+    String page = "{'ok':true,'messages':[{'ts':'%d.1'}],'response_metadata':{'next_cursor':'n'}}";
+    long seconds = Instant.now().getEpochSecond() - 60;
+    assertThat(
+            getKindName(
+                runCall(CALL_KIND_LOOKUP, 200, page.formatted(seconds), formatDateHeader())))
+        .isEqualTo("MORE_PAGES");
+    assertThat(
+            getKindName(
+                runCall(CALL_KIND_LOOKUP, 200, page.formatted(seconds - 60), formatDateHeader())))
+        .isEqualTo("ABSENT");
+  }
+
+  @Test
+  void fullQuotaDelaysOnlyTheRefusedCreate() throws IOException {
+    configure("kubernetes", "", "{'image':'i'}");
+    String body = "{'kind':'Status','reason':'Forbidden','message':'exceeded quota: pods'}";
+    Evidence evidence = runCall(CALL_KIND_SEND, 403, body);
+    assertThat(evidence.getScope()).isEqualTo(RefusalScope.REFUSAL_SCOPE_CALL);
+    assertThat(evidence.getRetryAfterMs()).isEqualTo(5_000);
+  }
+
+  @Test
+  void refusesACommentOnAFullIssue() throws IOException {
+    configure("github", "comment", "{'number':7,'body':'a'}");
+    String body = "{'message':'Commenting is disabled on issues with more than 2500 comments'}";
+    assertThat(getKindName(runCall(CALL_KIND_SEND, 403, body))).isEqualTo("REFUSED");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"60, APPLIED", "600, UNTRACEABLE", "10, UNTRACEABLE"})
+  void acceptsAnEventWithinAnAnsweredReviewRequest(int ageSeconds, String kind) throws IOException {
+    configure("github", "request_reviewers", "{'number':7,'team_reviewers':['core']}");
+    fixture.handle = runCall(CALL_KIND_SEND, 201, "{'number':7}").getHandle();
+    fixture.sendAges = Optional.of(new ProviderCall.SendAges(60_000, 61_000));
+    runCall(CALL_KIND_LOOKUP, 200, "{'users':[{'login':'member'}],'teams':[]}");
+    String events =
+        "[{'event':'review_requested','requested_team':{'slug':'core'},'created_at':'%s'}]"
+            .formatted(Instant.now().minusSeconds(ageSeconds));
+
+    assertThat(getKindName(runCall(CALL_KIND_LOOKUP, 200, events, formatDateHeader())))
+        .isEqualTo(kind);
+  }
+
+  private static String formatDateHeader() {
+    return "Date: "
+        + DateTimeFormatter.RFC_1123_DATE_TIME.format(Instant.now().atZone(ZoneOffset.UTC));
   }
 
   private Evidence runCall(CallKind kind, int status, String body, String... headerLines) {

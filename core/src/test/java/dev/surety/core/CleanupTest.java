@@ -104,7 +104,7 @@ class CleanupTest {
     fixture.provider =
         call -> fixture.calls.size() == 1 ? EVIDENCE_KIND_UNKNOWN : EVIDENCE_KIND_APPLIED;
     fixture.append("stream", createEvent("1", "target"));
-    fixture.advanceTime(Duration.ofSeconds(19));
+    fixture.advanceTime(Duration.ofSeconds(34)); // The network adds a quarter of key_retention.
     assertThat(fixture.calls)
         .extracting(ProviderCall::kind)
         .containsExactly(CALL_KIND_SEND, CALL_KIND_SEND);

@@ -74,20 +74,32 @@ public enum Rule {
 
   /** An abort can end the doubt after a closed key window or an inconclusive reply. */
   ABORT_AS_PROOF(2),
+  /** An obligation records that its attempts refuse nested payload values that they cannot send. */
+  CHECKED_NESTED_FIELDS(4),
   /** An obligation records that its attempts refuse unknown payload fields. */
   CHECKED_PAYLOADS(3),
+  /** A cleanup also waits for the time for which the network can delay an unanswered request. */
+  CLEANUP_MARGIN(4),
   /**
    * A rejection can have a code and concern only its attempt, and a result may have up to 1 MiB.
    */
   DETAILED_OUTCOMES(3),
   /** Lane heads and deadlines are indexed. */
   OBLIGATION_INDEXES(3),
+  /** An overdue doubt that its policy forbids to resend is final once its attempts have lapsed. */
+  OVERDUE_FINAL_DOUBTS(4),
   /** A provider can be repeatable, and can have operations and a resolver of credentials. */
   REST_PROVIDERS(3),
   /** A provider stores success and lookup_retention. */
   REPLY_DECLARATIONS(3),
+  /** An obligation has digests of the secrets that its attempts have sent. */
+  SECRET_DIGESTS(4),
   /** An obligation, its outcome and its notes name the source event. */
   SOURCE_EVENTS(3),
+  /** A fulfilment by a reply that reports only a state holds the lane until its attempts lapse. */
+  STATE_REPLIES(4),
+  /** An obligation records that only a 2xx that proves nothing has accepted it. */
+  UNCONFIRMED_ACCEPTANCE(4),
   /** An unconfirmed send that a lookup does not find is repeated within its key window. */
   UNCONFIRMED_RESENDS(3),
   /** A pending reply restarts the watch of a doubt also after a clock has stepped back. */
@@ -150,6 +162,8 @@ public enum Rule {
   REPLICA_COUNT(3),
   /** A command can forbid sending a secret to a new URL. */
   SECRET_URL_CHECK(2),
+  /** A configuration cannot give a secret to a URL that it does not state. */
+  STATED_SECRET_URLS(4),
   /** A recovery suspends scoped tokens until an operator confirms them. */
   TOKEN_CONFIRMATION(2),
   /** A new cluster starts at its members' common feature version. */

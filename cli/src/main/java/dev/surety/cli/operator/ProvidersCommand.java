@@ -2,15 +2,11 @@ package dev.surety.cli.operator;
 
 import static dev.surety.cli.operator.Output.createColumn;
 import static dev.surety.cli.operator.Output.createCountColumn;
-import static dev.surety.protocol.TerminalText.neutralizeText;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import dev.surety.cli.operator.Converters.TextConverter;
 import dev.surety.cli.operator.Output.Column;
-import dev.surety.client.ObligationStatus;
-import dev.surety.client.SuretyClient;
-import dev.surety.client.SuretyException;
 import dev.surety.connectors.ProviderConfiguration;
 import java.io.IOException;
 import java.io.InputStream;
@@ -19,7 +15,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -126,56 +121,26 @@ public final class ProvidersCommand {
       name = "repin",
       description =
           "Confirm that the current settings reach the same account, for each obligation that waits with outdated_settings.")
-  void repinObligations(@Mixin Connection connection, @Mixin PauseScope scope) throws IOException {
+  void repinObligations(
+      @Mixin Connection connection,
+      @Mixin PauseScope scope,
+      @Option(
+              names = "--from",
+              paramLabel = "ID",
+              converter = TextConverter.class,
+              description =
+                  "Only obligations with this pinned_settings_id. Required if there are several. Repeatable.")
+          @Nullable List<String> settingsIds)
+      throws IOException {
     connection.runCommand(
         (client, output) -> {
-          List<String> refusals = new ArrayList<>();
+          var repin = new BulkRepin(client, scope.provider, scope.account);
           output.printTable(
-              client
-                  .listObligations(null, ObligationStatus.Filter.OPEN, scope.provider)
-                  .filter(ProvidersCommand::awaitsRepin)
-                  .filter(
-                      open ->
-                          scope.account == null
-                              || scope.account.equals(open.json().path("account").textValue()))
-                  .flatMap(open -> repinIfOutdated(client, open, refusals).stream())
-                  .iterator(),
+              repin.repinObligations(settingsIds == null ? List.of() : settingsIds),
               List.of(createColumn("REPINNED", "obligation_id"), createColumn("STREAM", "stream")),
               "No obligation waits with outdated settings");
-          if (!refusals.isEmpty()) {
-            throw new IOException(
-                neutralizeText(
-                    "obligations that are not repinned: %d, such as %s"
-                        .formatted(refusals.size(), refusals.getFirst())));
-          }
+          repin.throwIfRefused();
         });
-  }
-
-  /** A node of release 0.2.0 reports only the reason. */
-  private static boolean awaitsRepin(ObligationStatus obligation) {
-    return obligation.json().path("outdated_settings").asBoolean()
-        || obligation.waitingReason().orElse("").equals("outdated_settings");
-  }
-
-  /**
-   * Returns nothing for an obligation that has settled or been repinned since it was listed, or
-   * whose repin is refused. It describes the latter in {@code refusals}.
-   */
-  private static Optional<JsonNode> repinIfOutdated(
-      SuretyClient client, ObligationStatus open, List<String> refusals) {
-    try {
-      return Optional.of(client.getAdmin().repinObligation(open.id(), "").json());
-    } catch (SuretyException e) {
-      if (e.getStatus() != 409) {
-        throw e;
-      }
-      if (awaitsRepin(client.getObligation(open.id()))) {
-        refusals.add(
-            "%s of account \"%s\": %s"
-                .formatted(open.id(), open.json().path("account").asText(""), e.getMessage()));
-      }
-      return Optional.empty();
-    }
   }
 
   @Command(name = "limit", description = "Change a provider's rate or concurrency limit.")

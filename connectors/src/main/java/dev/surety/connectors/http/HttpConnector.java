@@ -25,6 +25,7 @@ import dev.surety.sdk.connector.Setting;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import java.util.regex.Pattern;
 
 /**
  * Surety's own wire protocol, as in docs/reference/connectors.md. The operator states the contract.
@@ -64,7 +65,8 @@ public final class HttpConnector implements Connector {
         Setting.optional(PREVIOUS_SECRET).asSecret(),
         Setting.optional(BEARER_TOKEN).asSecret(),
         SUCCESS,
-        THROTTLE_SCOPE);
+        THROTTLE_SCOPE,
+        HttpReplies.NEVER_QUEUES);
   }
 
   @Override
@@ -73,6 +75,8 @@ public final class HttpConnector implements Connector {
       SuccessRule.parse(value);
     } else if (setting.equals(THROTTLE_SCOPE)) {
       HttpReplies.validateThrottleScope(value);
+    } else if (setting.equals(HttpReplies.NEVER_QUEUES)) {
+      HttpReplies.validateFlag(value);
     }
   }
 
@@ -101,7 +105,7 @@ public final class HttpConnector implements Connector {
     call.notAfterMs().ifPresent(time -> request.setHeader("Surety-Not-After", Long.toString(time)));
     return new Exchange(
         addCredentials(call, request, call.idempotencyKey()),
-        response -> readSendResponse(call, rule, response));
+        response -> HttpReplies.applyNeverQueues(call, readSendResponse(call, rule, response)));
   }
 
   @Override
@@ -191,14 +195,24 @@ public final class HttpConnector implements Connector {
     if (isCutOff(response)) {
       return HttpReplies.createCutOff(response);
     }
+    if (response.isPruned() && HttpReplies.hasUnreadableJson(response)) {
+      return Evidence.unknown("the connector cannot read the state in a body of this size");
+    }
     return switch (state) {
       case "pending" -> Evidence.pending("");
       case "absent" -> Evidence.unknown(describeResponse(response));
       default ->
-          rule.matches(response)
+          rule.matches(response) && !hasUnreadableState(response)
               ? Evidence.applied(readResult(response))
               : createUnconfirmed(response);
     };
+  }
+
+  private static boolean hasUnreadableState(ProviderResponse response) {
+    return response.getJson().isMissingNode()
+        && UNAPPLIED_STATES.stream()
+            .map(state -> Pattern.compile("\"state\"\\s*:\\s*\"" + state + '"'))
+            .anyMatch(pattern -> pattern.matcher(response.getBody()).find());
   }
 
   /** A body that the rule has matched may have the state "applied" without being a document. */

@@ -2,6 +2,7 @@ package dev.surety.connectors.http;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonPointer;
 import com.fasterxml.jackson.core.io.JsonEOFException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.TextNode;
@@ -12,12 +13,17 @@ import dev.surety.sdk.connector.ProviderResponse;
 import dev.surety.sdk.connector.Setting;
 import java.io.IOException;
 import java.util.Map;
+import java.util.regex.Pattern;
 
 /**
  * How the connectors {@code http} and {@code rest} read a response of an API that they do not know.
  */
 public final class HttpReplies {
   public static final Setting THROTTLE_SCOPE = Setting.optional("throttle_scope");
+
+  /** Declares that no request takes effect after request_lifetime, even if it got a 2xx. */
+  public static final Setting NEVER_QUEUES = Setting.optional("never_queues");
+
   private static final Map<String, Evidence.Scope> THROTTLE_SCOPES =
       Map.of(
           "account",
@@ -29,12 +35,54 @@ public final class HttpReplies {
   private static final JsonFactory JSON =
       JsonFactory.builder().disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES).build();
 
+  /** Text such as "[OK] sent" is no JSON. */
+  private static final Pattern JSON_CONTAINER =
+      Pattern.compile(
+          "\\{\\s*+(?:\"|$)|\\[\\s*+(?:[\\[{\"]|$|(?:-?\\d[\\d.eE+-]*+|true|false|null|NaN|-?Infinity)\\s*+(?:,|$))");
+
   private HttpReplies() {}
+
+  /** Whether the body starts as a JSON document, or is labelled as one and contains an object. */
+  public static boolean hasUnreadableJson(ProviderResponse response) {
+    if (!response.getJson().isMissingNode()) {
+      return false;
+    }
+    String text = response.getBody().stripLeading();
+    return JSON_CONTAINER.matcher(text).lookingAt()
+        || (response.getHeader("Content-Type").orElse("").contains("json") && text.contains("{\""));
+  }
+
+  /** Whether the reply may have had a value at {@code pointer} that its parsed body lacks. */
+  public static boolean mayHideValue(ProviderResponse response, JsonPointer pointer) {
+    JsonNode node = response.getJson();
+    if (node.isMissingNode()) {
+      return response.isPruned() || !response.getBody().isBlank();
+    }
+    if (!response.isPruned() || !node.at(pointer).isMissingNode()) {
+      return false;
+    }
+    return !node.isObject() || node.has(pointer.getMatchingProperty());
+  }
 
   public static void validateThrottleScope(String value) {
     if (!THROTTLE_SCOPES.containsKey(value)) {
       throw new InvalidSettingException("expected provider, account or target, actual " + value);
     }
+  }
+
+  public static void validateFlag(String value) {
+    if (!value.equals("true") && !value.equals("false")) {
+      throw new InvalidSettingException("expected true or false, actual " + value);
+    }
+  }
+
+  /** Makes a 2xx that proves nothing an ordinary doubt, if it cannot stand for queued work. */
+  public static Evidence applyNeverQueues(Call call, Evidence evidence) {
+    return evidence.kind() == Evidence.Kind.UNCONFIRMED
+            && Boolean.parseBoolean(call.settings().get(NEVER_QUEUES.name()))
+            && call.contract().lookupLag().isPresent()
+        ? Evidence.unknown(evidence.message())
+        : evidence;
   }
 
   public static Evidence createCutOff(ProviderResponse response) {
@@ -56,7 +104,7 @@ public final class HttpReplies {
       return false;
     }
     String body = response.getBody().strip();
-    if (!body.startsWith("{")) {
+    if (!body.startsWith("{") && !JSON_CONTAINER.matcher(body).lookingAt()) {
       return false;
     }
     try (JsonParser parser = JSON.createParser(body)) {
@@ -64,13 +112,15 @@ public final class HttpReplies {
       parser.skipChildren();
       return false;
     } catch (IOException e) {
-      return e instanceof JsonEOFException || !body.endsWith("}");
+      return e instanceof JsonEOFException || !body.endsWith(body.startsWith("{") ? "}" : "]");
     }
   }
 
-  /** A body that is no JSON is the result as a string. */
+  /** Plain text is the result as a string. Unreadable JSON gives the missing node. */
   public static JsonNode readResult(ProviderResponse response) {
-    return response.getJson().isMissingNode() && !response.getBody().isBlank()
+    return response.getJson().isMissingNode()
+            && !response.getBody().isBlank()
+            && !hasUnreadableJson(response)
         ? TextNode.valueOf(response.getBody())
         : response.getJson();
   }

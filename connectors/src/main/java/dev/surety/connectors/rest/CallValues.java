@@ -6,6 +6,7 @@ import dev.surety.connectors.http.SuccessRule;
 import dev.surety.sdk.connector.Call;
 import dev.surety.sdk.connector.InvalidObligationException;
 import dev.surety.sdk.connector.InvalidSettingException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The values of the placeholders for one call. The payload is parsed only if it is needed. */
@@ -64,9 +65,14 @@ final class CallValues {
     return new PayloadException(PayloadException.Kind.MISPLACED, message);
   }
 
+  /** Returns the field names and indexes in a placeholder of the payload. */
+  static List<String> splitPath(String placeholder) {
+    return List.of(placeholder.substring(Template.PAYLOAD_PREFIX.length()).split("\\.", -1));
+  }
+
   private String getField(String placeholder) {
     JsonNode field = getPayload();
-    for (String name : placeholder.substring(Template.PAYLOAD_PREFIX.length()).split("\\.", -1)) {
+    for (String name : splitPath(placeholder)) {
       field =
           field.isArray() && name.matches("\\d{1,9}")
               ? field.path(Integer.parseInt(name))

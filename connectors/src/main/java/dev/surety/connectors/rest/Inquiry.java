@@ -56,7 +56,9 @@ record Inquiry(RequestTemplate request, ReplyTable replies, Optional<JsonPointer
         section.getChild("now_ms").parsePointer());
   }
 
-  Exchange buildExchange(CallValues values, Map<String, Template> commonHeaders) {
+  /** {@code ignoresKey} states that the provider does not recognize a repeated key. */
+  Exchange buildExchange(
+      CallValues values, Map<String, Template> commonHeaders, boolean ignoresKey) {
     ProviderRequest message = request.createRequest(values).setHeader("Cache-Control", "no-cache");
     request.setHeaders(message, commonHeaders, values);
     var call = values.call;
@@ -64,6 +66,12 @@ record Inquiry(RequestTemplate request, ReplyTable replies, Optional<JsonPointer
         message,
         response -> {
           Evidence evidence = replies.readResponse(call, response);
+          // Any account gives a 404 for a key, and may have a resource of the same name.
+          if (ignoresKey
+              || !request.usesPlaceholder(Template.KEY)
+              || response.getStatus() / 100 != 2) {
+            evidence = evidence.withQualifier(Evidence.Qualifier.REPORTS_STATE);
+          }
           return providerTime
               .map(pointer -> response.getJson().at(pointer))
               .filter(time -> time.isNumber() && time.canConvertToLong())

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.surety.connectors.rest.ReplyRule.Meaning;
 import dev.surety.sdk.connector.Call;
 import dev.surety.sdk.connector.Contract;
+import dev.surety.sdk.connector.Evidence;
 import dev.surety.sdk.connector.Exchange;
 import dev.surety.sdk.connector.InvalidObligationException;
 import dev.surety.sdk.connector.InvalidSettingException;
@@ -12,8 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -32,6 +32,8 @@ record Operation(
     Optional<Inquiry> abort) {
   private static final List<Meaning> MEANINGS =
       List.of(Meaning.SUCCESS, Meaning.PENDING, Meaning.DECLINED, Meaning.INVALID);
+
+  private static final int MAX_LISTED_FIELD_COUNT = 16;
 
   static Operation parse(String name, Section section) {
     List<String> keys = new ArrayList<>(RequestTemplate.KEYS);
@@ -63,6 +65,10 @@ record Operation(
         !hasKeys || sendsKey || isIdempotent,
         "key_retention requires idempotency_key, {key} in the path or a header, or `idempotent: true`"
             + " if a repeated request has no second effect by itself");
+    require(
+        !isIdempotent || contract.requestLifetime().isPresent(),
+        "`idempotent: true` requires request_lifetime in the contract, such as `request_lifetime: 2m`."
+            + " An unanswered request holds its lane for that time, so that it cannot overwrite the next effect");
     require(
         contract.lookupLag().isPresent() == lookup.isPresent(),
         lookup.isPresent()
@@ -103,45 +109,83 @@ record Operation(
 
   Exchange buildSend(CallValues values, Map<String, Template> commonHeaders) {
     // A send must not start a doubt for which no lookup can be built.
-    listInquiries().forEach(inquiry -> inquiry.buildExchange(values, commonHeaders));
+    listInquiries().forEach(inquiry -> inquiry.buildExchange(values, commonHeaders, isIdempotent));
     ProviderRequest message = request.createRequest(values);
     body.setBody(message, values);
     request.setHeaders(message, commonHeaders, values);
     Call call = values.call;
     key.addKey(message, call.idempotencyKey());
-    return new Exchange(message, response -> replies.readResponse(call, response));
+    return new Exchange(
+        message,
+        response -> {
+          Evidence evidence = replies.readResponse(call, response);
+          return isIdempotent ? evidence.withQualifier(Evidence.Qualifier.REPORTS_STATE) : evidence;
+        });
   }
 
-  /** Throws InvalidObligationException if no request has a top-level field that has a value. */
-  void rejectUnusedFields(CallValues values, Map<String, Template> commonHeaders) {
+  /** Throws InvalidObligationException if no request has a value down to {@code maxDepth}. */
+  void rejectUnusedFields(CallValues values, Map<String, Template> commonHeaders, int maxDepth) {
     if (body.isWholePayload()) {
       return;
     }
-    Set<String> usedNames = new TreeSet<>();
-    Stream.of(
-            request.streamPlaceholders(),
-            listInquiries().stream().flatMap(inquiry -> inquiry.request().streamPlaceholders()),
-            commonHeaders.values().stream().flatMap(value -> value.placeholders().stream()))
-        .flatMap(placeholders -> placeholders)
-        .filter(placeholder -> placeholder.startsWith(Template.PAYLOAD_PREFIX))
-        .forEach(placeholder -> usedNames.add(placeholder.split("\\.", -1)[1]));
-    if (!body.field().isEmpty()) {
-      usedNames.add(body.field());
-    }
+    List<List<String>> usedPaths =
+        Stream.concat(
+                Stream.of(
+                        request.streamPlaceholders(),
+                        listInquiries().stream()
+                            .flatMap(inquiry -> inquiry.request().streamPlaceholders()),
+                        commonHeaders.values().stream()
+                            .flatMap(value -> value.placeholders().stream()))
+                    .flatMap(placeholders -> placeholders)
+                    .filter(placeholder -> placeholder.startsWith(Template.PAYLOAD_PREFIX))
+                    .map(CallValues::splitPath),
+                Stream.of(body.field()).filter(field -> !field.isEmpty()).map(List::of))
+            .map(path -> path.subList(0, Math.min(path.size(), maxDepth)))
+            .toList();
     JsonNode payload = values.getPayload();
     List<String> unusedNames =
-        payload
-            .propertyStream()
-            .filter(field -> !field.getValue().isNull() && !usedNames.contains(field.getKey()))
-            .map(Map.Entry::getKey)
-            .toList();
+        payload.isObject() || maxDepth > 1
+            ? streamUnusedFields(payload, usedPaths).limit(MAX_LISTED_FIELD_COUNT).toList()
+            : List.of();
     if (!unusedNames.isEmpty()
-        || (usedNames.isEmpty() && !payload.isObject() && !payload.isNull())) {
+        || (usedPaths.isEmpty() && !payload.isObject() && !payload.isNull())) {
       throw new InvalidObligationException(
           "payload: operation \"%s\" cannot send %s, expected only the fields %s"
               .formatted(
-                  name, payload.isObject() ? "the fields " + unusedNames : "a body", usedNames));
+                  name,
+                  unusedNames.isEmpty() ? "a body" : "the fields " + unusedNames,
+                  usedPaths.stream()
+                      .map(path -> String.join(".", path))
+                      .distinct()
+                      .sorted()
+                      .toList()));
     }
+  }
+
+  /** Returns the paths of the values in {@code node} that none of {@code usedPaths} covers. */
+  private static Stream<String> streamUnusedFields(JsonNode node, List<List<String>> usedPaths) {
+    if (usedPaths.contains(List.<String>of())) {
+      return Stream.empty();
+    }
+    Stream<Map.Entry<String, JsonNode>> children =
+        node.isArray()
+            ? IntStream.range(0, node.size())
+                .mapToObj(index -> Map.entry(Integer.toString(index), node.get(index)))
+            : node.propertyStream();
+    return children
+        .filter(child -> !child.getValue().isNull())
+        .flatMap(
+            child -> {
+              List<List<String>> restPaths =
+                  usedPaths.stream()
+                      .filter(path -> path.getFirst().equals(child.getKey()))
+                      .map(path -> path.subList(1, path.size()))
+                      .toList();
+              return restPaths.isEmpty()
+                  ? Stream.of(child.getKey())
+                  : streamUnusedFields(child.getValue(), restPaths)
+                      .map(rest -> child.getKey() + '.' + rest);
+            });
   }
 
   private List<Inquiry> listInquiries() {

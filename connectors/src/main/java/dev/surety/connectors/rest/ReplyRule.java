@@ -2,6 +2,7 @@ package dev.surety.connectors.rest;
 
 import com.fasterxml.jackson.core.JsonPointer;
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.surety.connectors.http.HttpReplies;
 import dev.surety.connectors.http.SuccessRule;
 import dev.surety.sdk.connector.ProviderResponse;
 import java.util.ArrayList;
@@ -82,13 +83,20 @@ record ReplyRule(
         rule.getChild("final_for_key").parseFlag());
   }
 
+  /** Whether the rule may apply to {@code response}, although its body does not show that. */
+  boolean isUndecidable(ProviderResponse response) {
+    return coversStatus(response.getStatus())
+        && pointer.filter(path -> HttpReplies.mayHideValue(response, path)).isPresent();
+  }
+
+  private boolean coversStatus(int status) {
+    return statuses.isEmpty()
+        ? status / 100 == 2 || (meaning.isRejection() && canDeclareClientError(status))
+        : statuses.contains(status);
+  }
+
   boolean matches(ProviderResponse response, String idempotencyKey) {
-    int status = response.getStatus();
-    boolean hasStatus =
-        statuses.isEmpty()
-            ? status / 100 == 2 || (meaning.isRejection() && canDeclareClientError(status))
-            : statuses.contains(status);
-    return hasStatus
+    return coversStatus(response.getStatus())
         && pointer
             .map(path -> condition.test(response.getJson().at(path), idempotencyKey))
             .orElse(true);

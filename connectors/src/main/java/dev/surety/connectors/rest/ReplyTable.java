@@ -52,6 +52,18 @@ record ReplyTable(List<ReplyRule> rules, Optional<JsonPointer> result, boolean a
   }
 
   Evidence readResponse(Call call, ProviderResponse response) {
+    Evidence evidence = HttpReplies.applyNeverQueues(call, applyRules(call, response));
+    // Without resends, each target would lose an obligation to a page that answers every request.
+    boolean mayConcernTarget =
+        !response.getJson().isMissingNode()
+            || call.contract().repeatable()
+            || call.contract().keyRetention().isPresent();
+    return evidence.kind() == Evidence.Kind.UNCONFIRMED && mayConcernTarget
+        ? evidence.withScope(Evidence.Scope.UNKNOWN)
+        : evidence;
+  }
+
+  private Evidence applyRules(Call call, ProviderResponse response) {
     if (HttpReplies.isCutOff(response)) {
       return HttpReplies.createCutOff(response);
     }
@@ -61,17 +73,20 @@ record ReplyTable(List<ReplyRule> rules, Optional<JsonPointer> result, boolean a
     }
     ReplyRule rule = matches.getFirst();
     if (matches.stream().anyMatch(other -> other.meaning() != rule.meaning())) {
-      String message =
-          "The reply matches the contradicting rules %s: %s"
-              .formatted(
-                  matches.stream().map(other -> other.meaning().getKey()).distinct().toList(),
-                  HttpReplies.describeResponse(response));
-      return answersSend && response.getStatus() / 100 == 2
-          ? Evidence.unconfirmed(message)
-          : Evidence.unknown(message);
+      return createUnproven("The reply matches the contradicting rules", matches, response);
+    }
+    // Either kind of rejection shows that the request had no effect.
+    List<ReplyRule> undecidable =
+        rules.stream()
+            .filter(other -> other.meaning() != rule.meaning() && other.isUndecidable(response))
+            .filter(other -> !other.meaning().isRejection() || !rule.meaning().isRejection())
+            .toList();
+    if (!undecidable.isEmpty()) {
+      return createUnproven(
+          "The body is not strict JSON, or is too large, for the rules", undecidable, response);
     }
     return switch (rule.meaning()) {
-      case SUCCESS -> Evidence.applied(readResult(response));
+      case SUCCESS -> readSuccess(response);
       case PENDING -> Evidence.pending("");
       case ABSENT -> HttpReplies.readAbsence(response);
       case ABORTED -> Evidence.aborted();
@@ -87,12 +102,29 @@ record ReplyTable(List<ReplyRule> rules, Optional<JsonPointer> result, boolean a
     return specific.isEmpty() ? matches : specific;
   }
 
-  /** A body without the declared part is the result itself, so that nothing is lost. */
-  private JsonNode readResult(ProviderResponse response) {
-    return result
-        .map(pointer -> response.getJson().at(pointer))
-        .filter(part -> !part.isMissingNode())
-        .orElseGet(() -> HttpReplies.readResult(response));
+  private Evidence createUnproven(
+      String problem, List<ReplyRule> causes, ProviderResponse response) {
+    String message =
+        "%s %s: %s"
+            .formatted(
+                problem,
+                causes.stream().map(rule -> rule.meaning().getKey()).distinct().toList(),
+                HttpReplies.describeResponse(response));
+    return answersSend && response.getStatus() / 100 == 2
+        ? Evidence.unconfirmed(message)
+        : Evidence.unknown(message);
+  }
+
+  /** A body without the declared part must not pass for that part. */
+  private Evidence readSuccess(ProviderResponse response) {
+    if (result.isEmpty() || result.get().matches()) {
+      return Evidence.applied(HttpReplies.readResult(response));
+    }
+    JsonNode part = response.getJson().at(result.get());
+    return part.isMissingNode()
+        ? Evidence.applied(HttpReplies.readResult(response))
+            .withQualifier(Evidence.Qualifier.INCOMPLETE_RESULT)
+        : Evidence.applied(part);
   }
 
   private Evidence readRejection(ReplyRule rule, ProviderResponse response) {

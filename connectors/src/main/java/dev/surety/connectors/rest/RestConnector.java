@@ -45,7 +45,8 @@ public final class RestConnector implements Connector, PayloadSchema, Structured
         HEADERS,
         Setting.optional(Template.TOKEN).asSecret(),
         PAYLOAD_POINTER,
-        HttpReplies.THROTTLE_SCOPE);
+        HttpReplies.THROTTLE_SCOPE,
+        HttpReplies.NEVER_QUEUES);
   }
 
   @Override
@@ -63,6 +64,8 @@ public final class RestConnector implements Connector, PayloadSchema, Structured
       SuccessRule.parsePointer(value);
     } else if (setting.equals(HttpReplies.THROTTLE_SCOPE)) {
       HttpReplies.validateThrottleScope(value);
+    } else if (setting.equals(HttpReplies.NEVER_QUEUES)) {
+      HttpReplies.validateFlag(value);
     }
   }
 
@@ -90,23 +93,31 @@ public final class RestConnector implements Connector, PayloadSchema, Structured
 
   @Override
   public Exchange buildLookup(Call call) {
-    return getOperation(call)
+    Operation operation = getOperation(call);
+    return operation
         .lookup()
         .orElseThrow(() -> new InvalidSettingException("lookup: the operation has none"))
-        .buildExchange(new CallValues(call), getHeaders(call));
+        .buildExchange(new CallValues(call), getHeaders(call), operation.isIdempotent());
   }
 
   @Override
   public Exchange buildAbort(Call call) {
-    return getOperation(call)
+    Operation operation = getOperation(call);
+    return operation
         .abort()
         .orElseThrow(() -> new InvalidSettingException("abort: the operation has none"))
-        .buildExchange(new CallValues(call), getHeaders(call));
+        .buildExchange(new CallValues(call), getHeaders(call), operation.isIdempotent());
   }
 
   @Override
   public void rejectUnknownFields(Call call) {
-    getOperation(call).rejectUnusedFields(new CallValues(call), getHeaders(call));
+    getOperation(call).rejectUnusedFields(new CallValues(call), getHeaders(call), 1);
+  }
+
+  @Override
+  public void rejectUnknownNestedFields(Call call) {
+    getOperation(call)
+        .rejectUnusedFields(new CallValues(call), getHeaders(call), Integer.MAX_VALUE);
   }
 
   private Operation getOperation(Call call) {

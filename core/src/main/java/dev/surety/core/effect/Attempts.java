@@ -15,7 +15,23 @@ import java.util.List;
 public final class Attempts {
   private static final int MAX_LISTED_COUNT = 8;
 
+  /** Enough for a token that is renewed every 3 minutes during a key window of 12 hours. */
+  private static final int MAX_DIGEST_COUNT = 256;
+
   private Attempts() {}
+
+  /** A full list keeps its oldest half, since a provider replays the first request that it got. */
+  public static OpenObligation addSecretDigests(OpenObligation obligation, List<Long> digests) {
+    if (obligation.getSecretDigestsList().containsAll(digests)) {
+      return obligation;
+    }
+    List<Long> all = new ArrayList<>(obligation.getSecretDigestsList());
+    digests.stream().filter(digest -> !all.contains(digest)).forEach(all::add);
+    while (all.size() > MAX_DIGEST_COUNT) {
+      all.remove(MAX_DIGEST_COUNT / 2);
+    }
+    return obligation.toBuilder().clearSecretDigests().addAllSecretDigests(all).build();
+  }
 
   /** Returns {@code obligation} with a new open attempt as its last. */
   public static OpenObligation startAttempt(

@@ -30,6 +30,30 @@ public final class Contracts {
     return contract.getKeyRetentionMs() / 2;
   }
 
+  /**
+   * Returns {@code pinned} with a request_lifetime by which a lane's hold ends. Release 0.4.0
+   * stored idempotent operations without one. Until {@code current} declares it, the key window
+   * applies, which outlasts every request.
+   */
+  public static ProviderDefinition addRequestLifetime(ProviderDefinition pinned, Contract current) {
+    Contract contract = pinned.getContract();
+    if (contract.hasRequestLifetimeMs()) {
+      return pinned;
+    }
+    long lifetimeMs =
+        current.hasRequestLifetimeMs() ? current.getRequestLifetimeMs() : getKeyWindowMs(contract);
+    return pinned.toBuilder()
+        .setContract(contract.toBuilder().setRequestLifetimeMs(lifetimeMs))
+        .build();
+  }
+
+  /** Returns how long after its write a request is assumed to be able to take effect. */
+  public static long getMaxNetworkDelayMs(Contract contract) {
+    return contract.hasRequestLifetimeMs()
+        ? contract.getRequestLifetimeMs()
+        : contract.getKeyRetentionMs() / 4;
+  }
+
   /** Returns how long after its proposal an attempt may still be written to a connection. */
   public static long getSendLeaseMs(Contract contract) {
     long leaseMs = MAX_SEND_LEASE_MS;

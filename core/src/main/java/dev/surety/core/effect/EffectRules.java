@@ -167,10 +167,22 @@ public final class EffectRules {
   public static boolean isDoubtFinal(
       OpenObligation obligation, Contract contract, List<Integer> lapsedAttemptNumbers) {
     boolean mayResend = !obligation.getKeyWindowClosed() && !isRejected(obligation);
+    return !mayResend && isOnlyResendLeft(obligation, contract, lapsedAttemptNumbers);
+  }
+
+  /** Like {@link #isDoubtFinal}, for an overdue obligation whose policy forbids the resend. */
+  public static boolean isOverdueDoubtFinal(
+      OpenObligation obligation, ProviderDefinition provider, List<Integer> lapsedAttemptNumbers) {
+    return obligation.getWithdrawalCause() == Cause.CAUSE_DEADLINE
+        && !shouldFinishOverdue(obligation, provider)
+        && isOnlyResendLeft(obligation, provider.getContract(), lapsedAttemptNumbers);
+  }
+
+  private static boolean isOnlyResendLeft(
+      OpenObligation obligation, Contract contract, List<Integer> lapsedAttemptNumbers) {
     return contract.hasRequestLifetimeMs()
         && !contract.hasLookupLagMs()
         && !contract.getAbort()
-        && !mayResend
         && !obligation.hasPreviousOffset()
         && mayHaveEffect(obligation)
         && Attempts.haveLapsed(obligation, lapsedAttemptNumbers);
@@ -181,7 +193,11 @@ public final class EffectRules {
    * key, one of them could take effect again after the next obligation's request.
    */
   public static boolean holdsLane(OpenObligation settled, Contract contract, Outcome outcome) {
-    return contract.getRepeatable()
+    if (settled.getFulfilledByState() && isAcceptanceConfirmed(settled)) {
+      // One request has arrived, although its attempt has stayed open.
+      return settled.getHistory().getAttemptsList().stream().filter(Attempt::getOpen).count() > 1;
+    }
+    return (contract.getRepeatable() || settled.getFulfilledByState())
         && outcome.getKind() == OutcomeKind.OUTCOME_KIND_FULFILLED
         && mayHaveEffect(settled);
   }
@@ -189,9 +205,9 @@ public final class EffectRules {
   /** Whether only an abort can prove the outcome of a doubt that is not withdrawn. */
   public static boolean needsAbortForProof(OpenObligation obligation, Contract contract) {
     return contract.getAbort()
-        && !Contracts.canProveAbsenceByLookup(contract)
+        && !StepRules.canLookupProveAbsence(obligation, contract)
         && !isWithdrawn(obligation)
-        && !obligation.getAccepted()
+        && !isAcceptanceConfirmed(obligation)
         && !obligation.hasPreviousOffset()
         && mayHaveEffect(obligation)
         && (hasInconclusiveSend(obligation)
@@ -201,22 +217,29 @@ public final class EffectRules {
 
   /** Whether the provider has taken a send, whose work can outlast request_lifetime. */
   public static boolean hasAcknowledgedSend(OpenObligation obligation) {
-    return obligation.getHistory().getEvidenceList().stream()
-        .filter(reply -> reply.getCallKind() == CallKind.CALL_KIND_SEND)
-        .anyMatch(
-            reply ->
-                reply.getAcknowledged() || reply.getKind() == EvidenceKind.EVIDENCE_KIND_PENDING);
+    return obligation.getAcceptanceUnconfirmed()
+        || obligation.getHistory().getEvidenceList().stream()
+            .filter(reply -> reply.getCallKind() == CallKind.CALL_KIND_SEND)
+            .anyMatch(
+                reply ->
+                    reply.getAcknowledged()
+                        || reply.getKind() == EvidenceKind.EVIDENCE_KIND_PENDING);
   }
 
   /**
    * Whether R3 applies to an accepted obligation, because only a 2xx that proves nothing accepted
    * it, such as a proxy's sign-in page, and a lookup has not found it. It stays accepted, since the
-   * 2xx may also have queued work that no lookup reports yet.
+   * 2xx may also have queued work that no lookup reports yet. R6 applies in the same way.
    */
   public static boolean mayResendUnconfirmed(
-      OpenObligation obligation, Contract contract, TimeRange now) {
+      OpenObligation obligation, ProviderDefinition provider, TimeRange now) {
+    Contract contract = provider.getContract();
+    boolean finishesOverdue =
+        obligation.getAcceptanceUnconfirmed()
+            && !contract.getAbort()
+            && shouldFinishOverdue(obligation, provider);
     if (!obligation.getAccepted()
-        || isWithdrawn(obligation)
+        || (isWithdrawn(obligation) && !finishesOverdue)
         || obligation.hasPreviousOffset()
         || obligation.getKeyWindowClosed()
         || !contract.hasKeyRetentionMs()
@@ -225,11 +248,16 @@ public final class EffectRules {
     }
     AttemptHistory history = obligation.getHistory();
     List<Evidence> replies = history.getEvidenceList();
-    return replies.reversed().stream()
-            .filter(reply -> reply.getKind() == EvidenceKind.EVIDENCE_KIND_PENDING)
-            .findFirst()
-            .filter(Evidence::getAcknowledged)
-            .isPresent()
+    // Below feature version 4, only the listed evidence shows what has accepted an obligation.
+    boolean isUnconfirmed =
+        obligation.getAcceptanceUnconfirmed()
+            || replies.reversed().stream()
+                .filter(reply -> reply.getKind() == EvidenceKind.EVIDENCE_KIND_PENDING)
+                .findFirst()
+                .filter(reply -> reply.getAcknowledged() && !reply.getUnconfirmed())
+                .isPresent();
+    return isUnconfirmed
+        && !replies.isEmpty()
         && replies.getLast().getKind() == EvidenceKind.EVIDENCE_KIND_ABSENT
         && now.earliestMs() - history.getAttemptsList().getLast().getStartedAtMs()
             >= contract.getLookupLagMs();
@@ -273,6 +301,11 @@ public final class EffectRules {
     return cause == Cause.CAUSE_INVALID || cause == Cause.CAUSE_DECLINED;
   }
 
+  /** Whether the provider has reported that it has the work. */
+  public static boolean isAcceptanceConfirmed(OpenObligation obligation) {
+    return obligation.getAccepted() && !obligation.getAcceptanceUnconfirmed();
+  }
+
   /** Whether the obligation is accepted or has an open attempt. */
   public static boolean mayHaveEffect(OpenObligation obligation) {
     if (obligation.getAccepted()) {
@@ -294,8 +327,19 @@ public final class EffectRules {
    */
   public static boolean canCheckPayloadFields(
       OpenObligation obligation, @Nullable Attempt ownAttempt) {
+    return canCheckFields(obligation, ownAttempt, obligation.getPayloadFieldsChecked());
+  }
+
+  /** Like {@link #canCheckPayloadFields}, for the nested fields that release 0.4.0 dropped. */
+  public static boolean canCheckNestedFields(
+      OpenObligation obligation, @Nullable Attempt ownAttempt) {
+    return canCheckFields(obligation, ownAttempt, obligation.getNestedFieldsChecked());
+  }
+
+  private static boolean canCheckFields(
+      OpenObligation obligation, @Nullable Attempt ownAttempt, boolean areAttemptsChecked) {
     return !obligation.getAccepted()
-        && (obligation.getPayloadFieldsChecked()
+        && (areAttemptsChecked
             || obligation.getHistory().getAttemptsList().stream()
                 .noneMatch(attempt -> attempt.getOpen() && !Objects.equals(attempt, ownAttempt)));
   }

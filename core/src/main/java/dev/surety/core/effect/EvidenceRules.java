@@ -121,7 +121,9 @@ public final class EvidenceRules {
     }
     return switch (evidence.getKind()) {
       case EVIDENCE_KIND_APPLIED ->
-          new Transition(answered, createFulfilment(evidence, EffectRules.isWithdrawn(obligation)));
+          new Transition(
+              markFulfilled(answered, contract, evidence),
+              createFulfilment(evidence, EffectRules.isWithdrawn(obligation)));
       case EVIDENCE_KIND_DECLINED ->
           declineCounts
               ? new Transition(answered, createRejection(Cause.CAUSE_DECLINED, evidence))
@@ -262,7 +264,7 @@ public final class EvidenceRules {
       return new Transition(answered, createRejection(cause, evidence));
     }
     return keepOpen(
-        answered.getAccepted()
+        EffectRules.isAcceptanceConfirmed(answered)
             ? answered
             : addWithdrawalCode(
                 answered,
@@ -299,8 +301,20 @@ public final class EvidenceRules {
         && Attempts.haveLapsed(obligation, evidence.getLapsedAttemptNumbersList());
   }
 
+  /** Without request_lifetime the contract has keys, which only a send can show to be unused. */
+  private static OpenObligation markFulfilled(
+      OpenObligation obligation, Contract contract, Evidence evidence) {
+    return evidence.getReportsState()
+            && (contract.hasRequestLifetimeMs() || ReplyRules.answersRequest(evidence))
+        ? obligation.toBuilder().setFulfilledByState(true).build()
+        : obligation;
+  }
+
   private static OpenObligation markAccepted(OpenObligation obligation, Evidence evidence) {
     OpenObligation.Builder result = obligation.toBuilder().setAccepted(true);
+    if (!obligation.getAccepted() || !evidence.getAcknowledged()) {
+      result.setAcceptanceUnconfirmed(evidence.getUnconfirmed());
+    }
     if (obligation.getHandle().isEmpty()) {
       result.setHandle(evidence.getHandle());
     }

@@ -26,6 +26,8 @@ public enum Observation {
   HAS_UNTRIED_SETTINGS,
   /** The partition has committed Rule.UNCONFIRMED_RESENDS. */
   RESENDS_UNCONFIRMED,
+  /** The partition has committed Rule.OVERDUE_FINAL_DOUBTS. */
+  ENDS_OVERDUE_DOUBTS,
 
   // For a reply.
 

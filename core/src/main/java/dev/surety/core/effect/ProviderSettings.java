@@ -10,10 +10,12 @@ import dev.surety.protocol.OpenObligation;
 import dev.surety.protocol.ProviderDefinition;
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 
 /**
  * When a pinned obligation may use a provider's current settings. Another account knows none of its
@@ -25,6 +27,7 @@ public final class ProviderSettings {
           EvidenceKind.EVIDENCE_KIND_UNKNOWN,
           EvidenceKind.EVIDENCE_KIND_NOT_SENT,
           EvidenceKind.EVIDENCE_KIND_NOT_APPLIED,
+          EvidenceKind.EVIDENCE_KIND_THROTTLED,
           EvidenceKind.EVIDENCE_KIND_MISCONFIGURED,
           EvidenceKind.EVIDENCE_KIND_REFUSED);
 
@@ -62,6 +65,37 @@ public final class ProviderSettings {
         && currentFingerprint != ProviderGateway.UNREADABLE_CREDENTIALS;
   }
 
+  /** Whether the resolver has stated that the obligation's account is another one by now. */
+  public static boolean hasAccountIdChanged(
+      OpenObligation obligation,
+      ProviderDefinition pinned,
+      ProviderDefinition current,
+      long currentFingerprint) {
+    long pinnedFingerprint = EffectRules.getPinnedFingerprint(obligation);
+    return Resolvers.usesResolver(pinned, obligation.getAccount())
+        && Resolvers.usesResolver(current, obligation.getAccount())
+        && areSecretsReplaced(pinnedFingerprint, currentFingerprint)
+        && !Resolvers.haveSameAccountId(pinnedFingerprint, currentFingerprint);
+  }
+
+  /**
+   * Identifies the settings and secrets that a repin would replace, so that one confirmation covers
+   * only obligations with the same ones. It is short, because it depends on the secrets.
+   */
+  public static String computePinnedSettingsId(
+      OpenObligation obligation,
+      ProviderDefinition pinned,
+      ProviderDefinition current,
+      long currentFingerprint) {
+    Map<String, String> replaced = new TreeMap<>(getSettings(pinned, obligation.getAccount()));
+    Map<String, String> currentValues = getSettings(current, obligation.getAccount());
+    currentValues.keySet().forEach(key -> replaced.putIfAbsent(key, ""));
+    replaced.entrySet().removeAll(currentValues.entrySet());
+    long fingerprint = EffectRules.getPinnedFingerprint(obligation);
+    String text = replaced + " " + (fingerprint == currentFingerprint ? 0 : fingerprint);
+    return HexFormat.of().toHexDigits(text.hashCode());
+  }
+
   public static boolean hasLatestCallFailed(OpenObligation obligation) {
     AttemptHistory history = obligation.getHistory();
     return history.getEvidenceCount() > 0 && isFailure(history.getEvidenceList().getLast());
@@ -74,14 +108,21 @@ public final class ProviderSettings {
   /** Another URL may serve an old copy of the same data, so only an operator can vouch for it. */
   public static boolean canVerifyByLookup(
       ProviderDefinition pinned, ProviderDefinition current, String account) {
-    return pinned.getContract().hasLookupLagMs()
-        && pinned.getConnector().equals(current.getConnector())
+    return pinned.getContract().hasLookupLagMs() && haveSameEndpoint(pinned, current, account);
+  }
+
+  private static boolean haveSameEndpoint(
+      ProviderDefinition pinned, ProviderDefinition current, String account) {
+    return pinned.getConnector().equals(current.getConnector())
         && Objects.equals(
             getSettings(pinned, account).get("url"), getSettings(current, account).get("url"));
   }
 
   /** Whether a lookup found the obligation's key or handle, which only the pinned account has. */
   public static boolean provesSameAccount(OpenObligation obligation, Evidence reply) {
+    if (reply.getReportsState()) {
+      return false;
+    }
     return switch (reply.getKind()) {
       case EVIDENCE_KIND_APPLIED,
           EVIDENCE_KIND_PENDING,
@@ -128,6 +169,8 @@ public final class ProviderSettings {
         result.putAccounts(account, listed);
       }
       ReplyDeclarations.correctDeclarations(result, current, account);
+    }
+    if (haveSameEndpoint(pinned, current, account)) {
       Resolvers.copyConnection(current, result);
     }
     return result.build();

@@ -81,7 +81,10 @@ public final class Reservations {
       OpenObligation.Builder next) {
     long inherited =
         outcome.getKind() == OutcomeKind.OUTCOME_KIND_FULFILLED ? settled.getBarrierIndex() : index;
-    next.setBarrierIndex(Math.max(next.getBarrierIndex(), isRepeatable ? index : inherited));
+    next.setBarrierIndex(
+        Math.max(
+            next.getBarrierIndex(),
+            isRepeatable || settled.getFulfilledByState() ? index : inherited));
   }
 
   public static boolean isValidInEpoch(OpenObligation obligation, long epoch) {

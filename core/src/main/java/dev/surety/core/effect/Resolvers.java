@@ -39,9 +39,24 @@ public final class Resolvers {
         : Accounts.getAccount(provider, account).containsSettings(setting));
   }
 
+  /**
+   * Returns the fingerprint of a resolver's account_id together with that of the other secrets that
+   * select the account, which is 0 if there is none. The high bits stay those of the account_id.
+   */
+  public static long combineFingerprints(long accountIdFingerprint, long secretsFingerprint) {
+    return accountIdFingerprint ^ (secretsFingerprint >>> (Integer.SIZE - 1));
+  }
+
+  /** Compares two results of {@link #combineFingerprints}. */
+  public static boolean haveSameAccountId(long firstFingerprint, long secondFingerprint) {
+    return (firstFingerprint ^ secondFingerprint) >>> Integer.SIZE == 0;
+  }
+
   /** Lets a pinned obligation follow a resolver that has moved. */
   static void copyConnection(ProviderDefinition current, ProviderDefinition.Builder pinned) {
-    if (hasResolver(current) && hasResolver(pinned)) {
+    if (hasResolver(current)
+        && hasResolver(pinned)
+        && getSuppliedSetting(current).equals(getSuppliedSetting(pinned))) {
       for (String key : CONNECTION_KEYS) {
         pinned.removeSettings(key);
         if (current.containsSettings(key)) {

@@ -41,11 +41,11 @@ public final class StepRules {
     boolean lookedUp = mayHaveEffect && observed.test(LOOKED_UP);
     Step step = EffectRules.decideStepWithoutGivingUp(obligation, provider, now, lookedUp);
     if (mayHaveEffect) {
-      if (EffectRules.mayResendUnconfirmed(obligation, contract, now)
+      if (EffectRules.mayResendUnconfirmed(obligation, provider, now)
           && observed.test(RESENDS_UNCONFIRMED)) {
         step = Step.SEND;
       }
-      step = selectProvingCall(step, obligation, contract, lapsedAttemptNumbers, observed);
+      step = selectProvingCall(step, obligation, contract, now, lapsedAttemptNumbers, observed);
       if (shouldGiveUp(step, obligation, provider, now, lapsedAttemptNumbers, observed)) {
         return Step.GIVE_UP;
       }
@@ -93,6 +93,7 @@ public final class StepRules {
       Step step,
       OpenObligation obligation,
       Contract contract,
+      TimeRange now,
       List<Integer> lapsedAttemptNumbers,
       Predicate<Observation> observed) {
     if (step == Step.ABORT
@@ -108,7 +109,8 @@ public final class StepRules {
         && !contract.hasKeyRetentionMs()
         && !EffectRules.hasInconclusiveSend(obligation)
         && (EffectRules.hasAcknowledgedSend(obligation)
-            || !Attempts.haveLapsed(obligation, lapsedAttemptNumbers))
+            || !(Attempts.haveLapsed(obligation, lapsedAttemptNumbers)
+                || haveDeadlinesPassed(obligation, contract, now)))
         && !observed.test(ABORT_IS_URGENT)) {
       return step; // An abort now would end a running job, or a request that is only slow.
     }
@@ -117,6 +119,14 @@ public final class StepRules {
                 || (needsAbort && observed.test(NEEDS_LOOKUP_BEFORE_ABORT)))
         ? Step.LOOKUP
         : Step.ABORT;
+  }
+
+  /** Only the provider's clock proves a lapse, but an abort is safe at any time. */
+  private static boolean haveDeadlinesPassed(
+      OpenObligation obligation, Contract contract, TimeRange now) {
+    return contract.getEnforcesDeadline()
+        && Attempts.haveLapsed(
+            obligation, Attempts.listLapsedByProviderClock(obligation, contract, now.earliestMs()));
   }
 
   /** R8, for an obligation whose step is otherwise {@code step}. */
@@ -134,6 +144,10 @@ public final class StepRules {
       return false;
     }
     if (EffectRules.isDoubtFinal(obligation, contract, lapsedAttemptNumbers)) {
+      return true;
+    }
+    if (EffectRules.isOverdueDoubtFinal(obligation, provider, lapsedAttemptNumbers)
+        && observed.test(Observation.ENDS_OVERDUE_DOUBTS)) {
       return true;
     }
     return EffectRules.shouldGiveUp(obligation, provider, now, lapsedAttemptNumbers)

@@ -168,6 +168,15 @@ public final class MetadataRules {
         && Rule.SECRET_URL_CHECK.holdsAt(command.getFeatureVersion())) {
       SecretUrlRules.rejectNewUrls(state.getConfiguration(), result.getConfiguration());
     }
+    if (command.hasApplyConfigurationFile()
+        && !command.getApplyConfigurationFile().hasMerge()
+        && !command.getForbidsNewSecretUrls()
+        && Rule.STATED_SECRET_URLS.holdsAt(command.getFeatureVersion())) {
+      SecretUrlRules.rejectUnstatedUrls(
+          state.getConfiguration(),
+          command.getApplyConfigurationFile().getProvidersList(),
+          result.getConfiguration());
+    }
     // The conversion alone gives no provider a new version.
     ClusterMetadata old = usesAccountTables(result) ? MetadataTables.convertToTables(state) : state;
     return result.equals(old) ? state : assignVersions(old, result.toBuilder());

@@ -8,17 +8,20 @@ import dev.surety.protocol.ErrorCode;
 import dev.surety.protocol.InvalidInputException;
 import dev.surety.protocol.ProviderDefinition;
 import dev.surety.protocol.SecretReferences;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
  * Keeps a scoped token from choosing where secrets go. A reference can name any file or variable of
  * a node, including the root token.
  */
-final class SecretUrlRules {
+public final class SecretUrlRules {
   private static final String URL_KEY = "url";
   private static final List<String> RESOLVER_KEYS =
       List.of(Resolvers.URL, Resolvers.TOKEN, Resolvers.CA_FILE, Resolvers.SETTING);
@@ -48,6 +51,52 @@ final class SecretUrlRules {
           "Only the root token can configure a secret for a url that gets none yet: "
               + newUrls.iterator().next());
     }
+  }
+
+  /**
+   * Throws if a provider of {@code stated} has a URL in {@code next} by {@link #findUnstatedUrl}.
+   */
+  static void rejectUnstatedUrls(
+      ClusterConfiguration current, List<ProviderDefinition> stated, ClusterConfiguration next) {
+    Map<String, ProviderDefinition> stored = indexByName(current);
+    Map<String, ProviderDefinition> merged = indexByName(next);
+    for (ProviderDefinition provider : stated) {
+      ProviderDefinition before = stored.get(provider.getName());
+      ProviderDefinition after = merged.get(provider.getName());
+      if (before != null && after != null) {
+        findUnstatedUrl(before, provider, after)
+            .ifPresent(
+                url -> {
+                  throw new InvalidInputException(
+                      ErrorCode.ERROR_CODE_CONFLICT,
+                      "provider \"%s\": an account has the url %s, which would get a secret although the configuration does not state it. List that account in the configuration, or remove it first"
+                          .formatted(provider.getName(), url));
+                });
+      }
+    }
+  }
+
+  /**
+   * Returns a URL to which {@code merged} would send a secret, although {@code stated} does not
+   * name it and {@code stored} sends none there. A scoped token may have chosen it.
+   */
+  public static Optional<String> findUnstatedUrl(
+      ProviderDefinition stored, ProviderDefinition stated, ProviderDefinition merged) {
+    Set<String> trustedUrls = new HashSet<>();
+    streamUrls(stored, Accounts.streamNames(stored)).forEach(trustedUrls::add);
+    trustedUrls.add(stated.getSettingsOrDefault(URL_KEY, ""));
+    Accounts.streamNames(stated)
+        .map(name -> Accounts.getAccount(stated, name).getSettingsOrDefault(URL_KEY, ""))
+        .forEach(trustedUrls::add);
+    trustedUrls.add("");
+    return streamUrls(merged, Accounts.streamNames(merged))
+        .filter(url -> !trustedUrls.contains(url))
+        .findFirst();
+  }
+
+  private static Map<String, ProviderDefinition> indexByName(ClusterConfiguration configuration) {
+    return configuration.getProvidersList().stream()
+        .collect(Collectors.toMap(ProviderDefinition::getName, provider -> provider));
   }
 
   /** A resolver has every customer's token, so it stays bound to its provider and its URLs. */

@@ -43,7 +43,10 @@ public final class CleanupApplier {
     if (!provider.getContract().getCleanup() || !EffectRules.mayHaveEffect(stored)) {
       return;
     }
-    long delayMs = hasOutstandingRequest(settled.getHistory(), outcome) ? getDelayMs(provider) : 0;
+    long delayMs =
+        hasOutstandingRequest(settled.getHistory(), outcome)
+            ? getDelayMs(stream.state, provider)
+            : 0;
     insertCleanup(stream, offset, stored, stream.nowMs + delayMs);
   }
 
@@ -96,10 +99,13 @@ public final class CleanupApplier {
   }
 
   /** Returns for how long the retained object has to bar an outstanding request. */
-  private static long getDelayMs(ProviderDefinition provider) {
-    long delayMs = provider.getMaxSenderPauseMs();
-    return provider.getContract().hasKeyRetentionMs()
-        ? Math.min(delayMs, Contracts.getKeyWindowMs(provider.getContract()))
-        : delayMs;
+  private static long getDelayMs(PartitionState state, ProviderDefinition provider) {
+    Contract contract = provider.getContract();
+    long pauseMs = provider.getMaxSenderPauseMs();
+    if (contract.hasKeyRetentionMs()) {
+      pauseMs = Math.min(pauseMs, Contracts.getKeyWindowMs(contract));
+    }
+    return pauseMs
+        + (state.isApplying(Rule.CLEANUP_MARGIN) ? Contracts.getMaxNetworkDelayMs(contract) : 0);
   }
 }

@@ -53,7 +53,7 @@ public final class EffectApplier {
     obligation = advanceTime(stream, obligation, provider.getContract(), false);
     boolean repeatsUnconfirmed =
         stream.state.isApplying(Rule.UNCONFIRMED_RESENDS)
-            && EffectRules.mayResendUnconfirmed(obligation, provider.getContract(), stream.now);
+            && EffectRules.mayResendUnconfirmed(obligation, provider, stream.now);
     if (!repeatsUnconfirmed
         && EffectRules.decideStep(obligation, provider, stream.now, List.of(), true) != Step.SEND) {
       return CommandResult.STALE;
@@ -73,6 +73,11 @@ public final class EffectApplier {
     if (stream.state.isApplying(Rule.CHECKED_PAYLOADS) && !EffectRules.mayHaveEffect(obligation)) {
       obligation = obligation.toBuilder().setPayloadFieldsChecked(true).build();
     }
+    if (stream.state.isApplying(Rule.CHECKED_NESTED_FIELDS)
+        && !EffectRules.mayHaveEffect(obligation)) {
+      obligation = obligation.toBuilder().setNestedFieldsChecked(true).build();
+    }
+    obligation = Attempts.addSecretDigests(obligation, command.getSecretDigestsList());
     obligation = Attempts.startAttempt(obligation, provider, command.getSender(), stream.now);
     ObligationWriter.updateObligation(stream, offset, obligation);
     ProviderCounts.Builder counts = stream.state.editCounts(command.getProvider());
@@ -263,6 +268,8 @@ public final class EffectApplier {
     }
     List<Integer> lapsed = command.getLapsedAttemptNumbersList();
     return EffectRules.decideStep(obligation, provider, stream.now, lapsed, true) == Step.GIVE_UP
+        || (stream.state.isApplying(Rule.OVERDUE_FINAL_DOUBTS)
+            && EffectRules.isOverdueDoubtFinal(obligation, provider, lapsed))
         || (stream.state.isApplying(Rule.FINAL_DOUBTS)
             && ((EffectRules.isDoubtFinal(obligation, provider.getContract(), lapsed)
                     && !RestoreAttempts.hasOpenAttempt(obligation))

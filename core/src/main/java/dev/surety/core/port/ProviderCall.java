@@ -4,6 +4,7 @@ import dev.surety.protocol.CallKind;
 import dev.surety.protocol.ObligationId;
 import dev.surety.protocol.ObligationRecorded;
 import dev.surety.protocol.ProviderDefinition;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
@@ -19,6 +20,8 @@ import java.util.function.BooleanSupplier;
  * @param notAfterMs for a send, the attempt's not-after time if the contract has request_lifetime
  * @param sendAges for a lookup, if this leader has timed every open attempt
  * @param checksPayloadFields no open attempt can have sent a payload with an unknown field
+ * @param checksNestedFields the same for a field below the top level
+ * @param secretDigests of the secrets that the obligation's attempts have sent
  * @param leaseEndNs no byte may be written once {@link Clock#getMonotonicNs} has reached this
  * @param tryStartPermit {@link Permit#tryStart}: called at most once, on an open connection and
  *     before the lease check
@@ -35,6 +38,8 @@ public record ProviderCall(
     OptionalLong notAfterMs,
     Optional<SendAges> sendAges,
     boolean checksPayloadFields,
+    boolean checksNestedFields,
+    List<Long> secretDigests,
     long leaseEndNs,
     BooleanSupplier tryStartPermit) {
   public ProviderCall withObligation(ObligationRecorded newObligation) {
@@ -50,6 +55,8 @@ public record ProviderCall(
         notAfterMs,
         sendAges,
         checksPayloadFields,
+        checksNestedFields,
+        secretDigests,
         leaseEndNs,
         tryStartPermit);
   }

@@ -2,6 +2,7 @@ package dev.surety.core.port;
 
 import dev.surety.protocol.Evidence;
 import dev.surety.protocol.ProviderDefinition;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** Makes requests to providers. */
@@ -46,5 +47,21 @@ public interface ProviderGateway {
   /** Whether this node has the secrets of {@code fingerprint}, which may be replaced ones. */
   default boolean hasSecrets(ProviderDefinition provider, String account, long fingerprint) {
     return true;
+  }
+
+  /**
+   * Returns digests by which a reply can be searched for the current secrets of {@code account}.
+   */
+  default List<Long> listSecretDigests(ProviderDefinition provider, String account) {
+    return List.of();
+  }
+
+  /**
+   * Returns why the settings of {@code current} cannot continue the obligation of {@code send}
+   * under the contract of {@code pinned}, or an empty string. Makes no request.
+   */
+  default String findRepinConflict(
+      ProviderDefinition pinned, ProviderDefinition current, ProviderCall send) {
+    return "";
   }
 }

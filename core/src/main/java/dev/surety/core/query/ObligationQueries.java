@@ -264,6 +264,7 @@ final class ObligationQueries {
                 .anyMatch(
                     attempt ->
                         !inFlight || attempt.getCallClosed() || attempt.getNumber() != lastNumber);
+    reconciler.getRepinGate().describePin(open, view);
     return view.setOpen(open)
         .setWaitReason(reason)
         .setInDoubt(inDoubt)

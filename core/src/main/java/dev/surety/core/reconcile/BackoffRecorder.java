@@ -90,6 +90,7 @@ final class BackoffRecorder {
     progress.retryRequested |=
         kind == EvidenceKind.EVIDENCE_KIND_ABSENT
             && !abort
+            && call.provider().getContract().hasKeyRetentionMs()
             && EffectRules.needsAbortForProof(after, call.provider().getContract())
             && progress.recordAbsence(call.provider().getContract())
             && progress.retention.isEffectRetained(

@@ -22,6 +22,7 @@ import dev.surety.protocol.Evidence;
 import dev.surety.protocol.ObligationId;
 import dev.surety.protocol.OpenObligation;
 import dev.surety.protocol.ProviderDefinition;
+import dev.surety.protocol.Rule;
 import dev.surety.protocol.Sender;
 import dev.surety.protocol.StartAttempt;
 import dev.surety.protocol.StreamRecord;
@@ -86,6 +87,15 @@ final class CallRunner {
         .setCredentialFingerprint(fingerprint)
         .setProviderVersion(context.getFingerprintVersion(lane.id.provider()));
     command.setProvider(lane.id.provider()).setTarget(lane.id.target()).setSender(sender);
+    if (state.hasCommitted(Rule.SECRET_DIGESTS)) {
+      ProviderDefinition provider =
+          command.hasOffset()
+              ? state.getProvider(
+                  state.getOpenObligation(new StreamKeys(lane.id.stream()), command.getOffset()))
+              : state.getCurrentProvider(lane.id.provider());
+      command.addAllSecretDigests(
+          context.ports().providers().listSecretDigests(provider, command.getAccount()));
+    }
     command.setArchivedIndex(context.barrier().getArchivedIndex());
     long leaseStartNs = context.getMonotonicNs();
     lane.pendingCount++;
@@ -231,6 +241,8 @@ final class CallRunner {
                     .computeAges(call.obligation(), leaseStartNs, context.getTimeRange().latestMs())
                 : Optional.empty(),
             EffectRules.canCheckPayloadFields(call.obligation(), attempt),
+            EffectRules.canCheckNestedFields(call.obligation(), attempt),
+            call.obligation().getSecretDigestsList(),
             leaseEndNs,
             call.kind() == CallKind.CALL_KIND_SEND && attempt == null
                 ? () -> false

@@ -266,6 +266,8 @@ public final class CleanupRunner {
         OptionalLong.empty(),
         Optional.empty(),
         /* checksPayloadFields= */ false,
+        /* checksNestedFields= */ false,
+        obligation.getSecretDigestsList(),
         Long.MAX_VALUE,
         permit::tryStart);
   }

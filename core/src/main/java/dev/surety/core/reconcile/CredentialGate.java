@@ -85,6 +85,9 @@ final class CredentialGate {
     if (wait.equals(lane.credentialWait)) {
       lane.setCredentialWait(null);
     }
+    if (lane.progress != null && !getStatus(wait).error().isEmpty()) {
+      lane.progress.triedSettingsVersion = 0; // As after a failed call.
+    }
     if (wait.permit == null) {
       lanes.markLane(lane);
     } else {

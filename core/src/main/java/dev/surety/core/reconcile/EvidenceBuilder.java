@@ -18,6 +18,7 @@ import dev.surety.protocol.InputValidator;
 import dev.surety.protocol.Limits;
 import dev.surety.protocol.OpenObligation;
 import dev.surety.protocol.ProviderDefinition;
+import dev.surety.protocol.RefusalScope;
 import dev.surety.protocol.Rule;
 import java.util.EnumSet;
 import java.util.Set;
@@ -53,6 +54,13 @@ final class EvidenceBuilder {
       }
       evidence.clearCode().clearAttemptOnly();
     }
+    if (!context.state().hasCommitted(Rule.STATE_REPLIES)) {
+      evidence.clearReportsState();
+    }
+    evidence.setUnconfirmed(
+        reply.getKind() == EvidenceKind.EVIDENCE_KIND_PENDING
+            && reply.getAcknowledged()
+            && context.state().hasCommitted(Rule.UNCONFIRMED_ACCEPTANCE));
     if (reply.getResultJson().size() > maxResultBytes) {
       evidence
           .setResultJson(AbridgedResults.abridgeResult(reply.getResultJson()))
@@ -78,14 +86,44 @@ final class EvidenceBuilder {
       evidence.setOutdatedSettings(
           context.areSettingsOutdated(
               call.obligation(), call.provider(), call.credentialFingerprint()));
-    } else if (ProviderSettings.provesSameAccount(call.obligation(), reply)) {
+    } else if (provesSameAccount(call, reply)) {
       evidence
           .setSettingsVersion(call.triedVersion())
           .setCredentialFingerprint(call.credentialFingerprint());
     } else {
       evidence.setOutdatedSettings(true);
     }
+    if (call.obligation().getWithheld() && mayShowAnotherAccount(call, reply)) {
+      evidence
+          .setKind(EvidenceKind.EVIDENCE_KIND_UNKNOWN)
+          .clearResultJson()
+          .setMessage("The reply names no key, and the secrets have changed since the request");
+    }
+    // The limit of a replaced secret or URL must not pause the calls that use the current one.
+    if (call.triedVersion() == 0
+        && evidence.getOutdatedSettings()
+        && evidence.getKind() == EvidenceKind.EVIDENCE_KIND_THROTTLED) {
+      evidence.setScope(RefusalScope.REFUSAL_SCOPE_CALL).clearScopeUnknown();
+    }
     return evidence.build();
+  }
+
+  /** The lookup of a withheld obligation uses the current secrets. */
+  private static boolean mayShowAnotherAccount(Call call, Evidence reply) {
+    return reply.getKind() == EvidenceKind.EVIDENCE_KIND_APPLIED
+        && reply.getReportsState()
+        && ProviderSettings.areSecretsReplaced(
+            EffectRules.getPinnedFingerprint(call.obligation()), call.credentialFingerprint());
+  }
+
+  /** The token can have arrived, with another account_id, after the lookup was chosen. */
+  private boolean provesSameAccount(Call call, Evidence reply) {
+    return ProviderSettings.provesSameAccount(call.obligation(), reply)
+        && !ProviderSettings.hasAccountIdChanged(
+            call.obligation(),
+            context.state().getProvider(call.obligation()),
+            call.provider(),
+            call.credentialFingerprint());
   }
 
   /**

@@ -3,6 +3,7 @@ package dev.surety.core.reconcile;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.surety.core.effect.Contracts;
+import dev.surety.core.effect.EffectRules;
 import dev.surety.core.effect.EvidenceRetention;
 import dev.surety.core.effect.Step;
 import dev.surety.protocol.Attempt;
@@ -167,6 +168,7 @@ final class HeadProgress {
       settingsVersion = version;
       credentialFingerprint = obligation.getCredentialFingerprint();
       retryCount = 0;
+      retryAfterEndNs = Long.MIN_VALUE;
       lookup = null;
     }
   }
@@ -237,6 +239,9 @@ final class HeadProgress {
       long intervalMs = Math.max(provider.getPollIntervalMs(), FIRST_RETRY_MS);
       double limitMs = Math.max(intervalMs, getMaxPollIntervalMs(obligation, nowMs));
       delayMs = Math.min(intervalMs * Math.pow(1.5, retryCount - 1), limitMs);
+      if (EffectRules.needsAbortForProof(obligation, provider.getContract()) && !outdatedSettings) {
+        delayMs = Math.min(delayMs, (double) getMaxAbortIntervalMs(provider));
+      }
     } else {
       double limitMs = step == Step.LOOKUP ? MAX_LOOKUP_INTERVAL_MS : MAX_RETRY_MS;
       long refusalLimitMs = obligation.getRefusal().getElapsedMs() / REFUSAL_AGE_DIVISOR;

@@ -3,6 +3,7 @@ package dev.surety.core.reconcile;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.surety.core.effect.Attempts;
+import dev.surety.core.effect.Contracts;
 import dev.surety.core.leader.IndexScanner;
 import dev.surety.core.leader.LeaderContext;
 import dev.surety.core.obligation.LaneHoldApplier;
@@ -79,7 +80,10 @@ public final class LaneHoldRunner {
       watch.nextCommitNs = DoubtWatch.getNextCommitNs(termStartNs, nowNs);
     }
     OpenObligation held = hold.getObligation();
-    ProviderDefinition provider = context.state().getProvider(held);
+    ProviderDefinition provider =
+        Contracts.addRequestLifetime(
+            context.state().getProvider(held),
+            context.state().getCurrentProvider(id.provider()).getContract());
     LapseClock.Reading lapses = lapseClock.readLapses(watch.progress, held, provider);
     boolean hasLapsed = Attempts.haveLapsed(held, lapses.lapsedAttemptNumbers());
     if (!hasLapsed && nowNs < watch.nextCommitNs) {

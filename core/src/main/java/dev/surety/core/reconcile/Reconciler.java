@@ -1,6 +1,7 @@
 package dev.surety.core.reconcile;
 
 import dev.surety.core.effect.EffectRules;
+import dev.surety.core.effect.ProviderSettings;
 import dev.surety.core.effect.ReplyDeclarations;
 import dev.surety.core.effect.Step;
 import dev.surety.core.leader.LeaderContext;
@@ -46,6 +47,7 @@ public final class Reconciler {
   private final CallAdmission admission;
   private final CallRunner calls;
   private final ResolutionGate resolutions;
+  private final RepinGate repins;
   private final StepPlanner planner;
   private final SendReserver reserver;
   private final EventSender events;
@@ -62,6 +64,7 @@ public final class Reconciler {
     calls = new CallRunner(context, lanes, outbox);
     var lapseClock = new LapseClock(context.ports().clock(), context.ports().peers(), state);
     resolutions = new ResolutionGate(context, lanes, lapseClock);
+    repins = new RepinGate(context);
     planner = new StepPlanner(context, lapseClock);
     reserver = new SendReserver(context, lanes, this::spendPermit);
     events = new EventSender(context, lanes);
@@ -79,6 +82,10 @@ public final class Reconciler {
 
   public ResolutionGate getResolutionGate() {
     return resolutions;
+  }
+
+  public RepinGate getRepinGate() {
+    return repins;
   }
 
   /** Lets first attempts share an entry with the commit that records their obligations. */
@@ -217,6 +224,7 @@ public final class Reconciler {
   public void close() {
     calls.replies.close();
     resolutions.close();
+    repins.close();
     lanes.clear();
   }
 
@@ -416,7 +424,8 @@ public final class Reconciler {
       return context.getCurrentFingerprint(obligation) == ProviderGateway.UNREADABLE_CREDENTIALS;
     }
     ProviderDefinition pinned = context.getCallProvider(obligation);
-    return planner.isBlockedByOutdatedSettings(obligation, pinned)
+    return ProviderSettings.hasLatestCallFailed(obligation)
+        && planner.isBlockedByOutdatedSettings(obligation, pinned)
         && obligation.getHistory().getEvidenceList().getLast().getKind()
             == EvidenceKind.EVIDENCE_KIND_MISCONFIGURED
         && !context

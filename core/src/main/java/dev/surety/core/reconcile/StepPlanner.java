@@ -142,17 +142,22 @@ final class StepPlanner {
   }
 
   boolean isBlockedByOutdatedSettings(OpenObligation obligation, ProviderDefinition pinned) {
-    return ProviderSettings.hasLatestCallFailed(obligation)
+    return areCallsFailing(obligation, pinned)
         && context.areSettingsOutdated(
             obligation, pinned, EffectRules.getPinnedFingerprint(obligation));
   }
 
   boolean awaitsRepin(OpenObligation obligation) {
-    return (isPaused(obligation) || ProviderSettings.hasLatestCallFailed(obligation))
+    ProviderDefinition pinned = state.getProvider(obligation);
+    return (isPaused(obligation) || areCallsFailing(obligation, pinned))
         && context.areSettingsOutdated(
-            obligation,
-            state.getProvider(obligation),
-            EffectRules.getPinnedFingerprint(obligation));
+            obligation, pinned, EffectRules.getPinnedFingerprint(obligation));
+  }
+
+  /** A resolver that fails stops a lane before any call, and so leaves no evidence. */
+  private boolean areCallsFailing(OpenObligation obligation, ProviderDefinition pinned) {
+    return ProviderSettings.hasLatestCallFailed(obligation)
+        || (EffectRules.isPinned(obligation) && isResolverFailing(pinned, obligation));
   }
 
   private boolean isObserved(
@@ -178,6 +183,7 @@ final class StepPlanner {
           isBlockedByOutdatedSettings(obligation, provider)
               && shouldVerifySettings(progress, obligation, provider);
       case RESENDS_UNCONFIRMED -> state.hasCommitted(Rule.UNCONFIRMED_RESENDS);
+      case ENDS_OVERDUE_DOUBTS -> state.hasCommitted(Rule.OVERDUE_FINAL_DOUBTS);
       case REFUSAL_IS_FINAL, OTHER_WORK_SUCCEEDS, EFFECT_RETAINED, RETENTION_ENDED ->
           throw new IllegalArgumentException("observation: " + observation + " is about a reply");
     };
@@ -205,7 +211,9 @@ final class StepPlanner {
       HeadProgress progress, OpenObligation obligation, ProviderDefinition pinned) {
     ProviderDefinition current = state.getCurrentProvider(obligation.getProvider());
     return progress.triedSettingsVersion != current.getVersion()
-        && ProviderSettings.canVerifyByLookup(pinned, current, obligation.getAccount());
+        && ProviderSettings.canVerifyByLookup(pinned, current, obligation.getAccount())
+        && !ProviderSettings.hasAccountIdChanged(
+            obligation, pinned, current, context.getCurrentFingerprint(obligation));
   }
 
   private boolean isResolverFailing(ProviderDefinition provider, OpenObligation obligation) {

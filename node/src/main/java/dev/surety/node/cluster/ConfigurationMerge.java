@@ -7,6 +7,7 @@ import dev.surety.connectors.ConfigurationFile;
 import dev.surety.connectors.ProviderEntries;
 import dev.surety.core.effect.ReplyDeclarations;
 import dev.surety.core.metadata.OriginRules;
+import dev.surety.core.metadata.SecretUrlRules;
 import dev.surety.node.cluster.EntryMerge.Decision;
 import dev.surety.protocol.ApplyConfigurationFile;
 import dev.surety.protocol.ClusterMetadata;
@@ -137,6 +138,10 @@ final class ConfigurationMerge {
     }
     ProviderDefinition merged =
         changes.isEmpty() ? base : ProviderEntries.parseEntries(name, entries, file.registry());
+    if (!changes.isEmpty() && SecretUrlRules.findUnstatedUrl(stored, stated, merged).isPresent()) {
+      throw new ConfigurationException(
+          "a secret would go to a url that an operator has set, and that the file does not state");
+    }
     if (!base.equals(stored)) {
       changes.add(name + " (its missing declarations)");
     }

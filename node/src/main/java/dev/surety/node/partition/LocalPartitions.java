@@ -249,6 +249,17 @@ public final class LocalPartitions implements LocalLeaders {
       }
 
       @Override
+      public List<Long> listSecretDigests(ProviderDefinition provider, String account) {
+        return providers.listSecretDigests(provider, account);
+      }
+
+      @Override
+      public String findRepinConflict(
+          ProviderDefinition pinned, ProviderDefinition current, ProviderCall send) {
+        return providers.findRepinConflict(pinned, current, send);
+      }
+
+      @Override
       public ProviderDefinition addLocalDeclarations(ProviderDefinition provider) {
         return providers.addLocalDeclarations(provider);
       }

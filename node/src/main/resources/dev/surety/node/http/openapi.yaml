@@ -324,6 +324,8 @@ components:
         in_doubt: {type: boolean}
         accepted: {type: boolean, description: The provider answered pending}
         outdated_settings: {type: boolean, description: "It is pinned to settings that are no longer current, and its last call failed or its provider is paused"}
+        pinned_settings_id: {type: [string, "null"], description: "If it is pinned to settings that are no longer current: equal for obligations whose repin replaces the same settings and secrets"}
+        account_changed: {type: boolean, description: The resolver reports another account_id than it is pinned to}
         withdrawn: {type: [string, "null"], description: The cause for which an open obligation was withdrawn}
         waiting_reason:
           enum: [behind_earlier_obligation, not_before, rate_limit, concurrency_limit, paused, circuit_open, misconfigured,

@@ -380,6 +380,31 @@ class ProviderUpdaterTest implements MetadataService, RequestRouter {
     assertThat(getProvider("chat").getAccountsOrThrow("a")).isEqualTo(account);
   }
 
+  @Test
+  void aFileGivesNoSecretToAUrlThatItDoesNotState() throws IOException {
+    startNode("n1", PAYMENTS);
+    applyProviders(MOVED_PAYMENTS);
+
+    updater.applyFile("n1", readFile(formatProvider("payments", "old", "token: 'env:A'"))).join();
+    assertThat(getProvider("payments").containsSettings("token")).isFalse();
+
+    startNode("n1", formatProvider("payments", "new", "token: 'env:A'"));
+    assertThat(getProvider("payments").containsSettings("token")).isTrue();
+  }
+
+  @Test
+  void anOperatorsConfigurationGivesNoSecretToTheUrlOfAnAccountThatItOmits() {
+    applyProviders(formatProvider("chat", "chat", ""));
+    var account = AccountDefinition.newBuilder().putSettings("url", "http://127.0.0.1:1/other");
+    var change =
+        SetProviderAccount.newBuilder().setProvider("chat").setAccount("a").setDefinition(account);
+    submitCommand(MetadataCommand.newBuilder().setSetProviderAccount(change).build()).join();
+
+    assertThat(applyProviders(formatProvider("chat", "chat", "token: 'env:A'")))
+        .isEqualTo(ErrorCode.ERROR_CODE_CONFLICT);
+    assertThat(getProvider("chat").containsSettings("token")).isFalse();
+  }
+
   @Override
   public ClusterMetadata getMetadata() {
     return state;

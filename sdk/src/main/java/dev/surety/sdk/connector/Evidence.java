@@ -3,8 +3,10 @@ package dev.surety.sdk.connector;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 
 /**
  * What one response proves. When in doubt, return {@link #unknown}: it is always safe.
@@ -15,6 +17,7 @@ import java.util.OptionalLong;
  * @param retryAfter if empty, the runtime uses the response's Retry-After header
  * @param scope what a THROTTLED, MISCONFIGURED or REFUSED reply applies to
  * @param code the provider's code for a rejection, or empty
+ * @param qualifiers the limits of what the reply proves
  */
 public record Evidence(
     Kind kind,
@@ -24,7 +27,21 @@ public record Evidence(
     OptionalLong providerTimeMs,
     Optional<Duration> retryAfter,
     Scope scope,
-    String code) {
+    String code,
+    Set<Qualifier> qualifiers) {
+
+  /** Creates evidence without {@code qualifiers}. */
+  public Evidence(
+      Kind kind,
+      JsonNode result,
+      String message,
+      String handle,
+      OptionalLong providerTimeMs,
+      Optional<Duration> retryAfter,
+      Scope scope,
+      String code) {
+    this(kind, result, message, handle, providerTimeMs, retryAfter, scope, code, Set.of());
+  }
 
   /** Creates evidence without a {@code code}. */
   public Evidence(
@@ -61,6 +78,18 @@ public record Evidence(
     DECLINED_REQUEST
   }
 
+  /** A limit of what a reply proves. */
+  public enum Qualifier {
+    /**
+     * The reply shows the state of a resource, and the provider does not tie it to the key. Another
+     * account could give the same reply, and an unanswered request can still take effect. After a
+     * fulfilment, the lane waits until such requests have lapsed.
+     */
+    REPORTS_STATE,
+    /** The result is not the one that was asked for, so it is stored as an abridged one. */
+    INCOMPLETE_RESULT
+  }
+
   /** The calls that a refusal applies to. */
   public enum Scope {
     /** The obligation's account, which is the whole provider if it names none. */
@@ -70,8 +99,8 @@ public record Evidence(
     /** Only this obligation's next call, as for a limit on lookups that sends do not share. */
     CALL,
     /**
-     * The target. A throttled reply also slows the account, once several targets and streams get
-     * one.
+     * The target. A throttled or unconfirmed reply also applies to the account, once several
+     * targets and streams get one.
      */
     UNKNOWN
   }
@@ -230,21 +259,38 @@ public record Evidence(
 
   public Evidence withProviderTimeMs(long timeMs) {
     return new Evidence(
-        kind, result, message, handle, OptionalLong.of(timeMs), retryAfter, scope, code);
+        kind,
+        result,
+        message,
+        handle,
+        OptionalLong.of(timeMs),
+        retryAfter,
+        scope,
+        code,
+        qualifiers);
   }
 
   public Evidence withRetryAfter(Duration delay) {
     return new Evidence(
-        kind, result, message, handle, providerTimeMs, Optional.of(delay), scope, code);
+        kind, result, message, handle, providerTimeMs, Optional.of(delay), scope, code, qualifiers);
   }
 
   public Evidence withScope(Scope value) {
-    return new Evidence(kind, result, message, handle, providerTimeMs, retryAfter, value, code);
+    return new Evidence(
+        kind, result, message, handle, providerTimeMs, retryAfter, value, code, qualifiers);
   }
 
   /** Sets {@link dev.surety.sdk.Outcome.Failed#code}, in case this reply fails the obligation. */
   public Evidence withCode(String value) {
-    return new Evidence(kind, result, message, handle, providerTimeMs, retryAfter, scope, value);
+    return new Evidence(
+        kind, result, message, handle, providerTimeMs, retryAfter, scope, value, qualifiers);
+  }
+
+  public Evidence withQualifier(Qualifier value) {
+    Set<Qualifier> all = EnumSet.of(value);
+    all.addAll(qualifiers);
+    return new Evidence(
+        kind, result, message, handle, providerTimeMs, retryAfter, scope, code, Set.copyOf(all));
   }
 
   private static Evidence create(Kind kind, String message, String handle) {

@@ -1,6 +1,7 @@
 package dev.surety.simulation.explore;
 
 import dev.surety.core.effect.Attempts;
+import dev.surety.core.effect.Contracts;
 import dev.surety.core.effect.EffectRules;
 import dev.surety.core.effect.EvidenceRules;
 import dev.surety.core.effect.Step;
@@ -38,7 +39,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Explores every interleaving of the production effect rules with a provider, within bounds. Any
  * request or reply can be lost or delayed without limit, and a reply can be applied twice, which
- * also covers crashed and paused leaders.
+ * also covers crashed and paused leaders. It checks each state for safety, and for progress.
  */
 public final class Explorer {
   private static final long DEADLINE_MS = 1_000;
@@ -116,6 +117,9 @@ public final class Explorer {
     for (int index = 0; index < visited.getCount(); index++) {
       World world = visited.getWorld(index);
       String violation = world.findViolation(contract);
+      if (violation == null && isStalled(world)) {
+        violation = "no progress";
+      }
       if (violation != null) {
         return new Result(visited.getCount(), violation + " after " + getTrace(visited, index));
       }
@@ -129,6 +133,50 @@ public final class Explorer {
           });
     }
     return new Result(visited.getCount(), null);
+  }
+
+  /**
+   * Whether the head can only wait for doubt_timeout, although its requests were lost, the provider
+   * answers, and the table in docs/guarantees.md promises an outcome.
+   */
+  private boolean isStalled(World world) {
+    Item head = world.lane().getFirst();
+    OpenObligation open = head.open();
+    if (open == null
+        || !world.messages().isEmpty()
+        || head.lapsedThrough() < open.getHistory().getAttemptCount()
+        || head.remote().key() != KeyRecord.NONE
+        || head.remote().effectCount() > 0
+        || !isProgressPromised(open)) {
+      return false;
+    }
+    if (contract.hasLookupLagMs()) {
+      var lookup =
+          new Request(0, CallKind.CALL_KIND_LOOKUP, head.lapsedThrough(), head.lapsedThrough(), "");
+      Evidence absent =
+          ProviderModel.createEvidence(lookup, EvidenceKind.EVIDENCE_KIND_ABSENT).build();
+      open =
+          listEvidence(
+              open, EvidenceRules.applyEvidence(open, contract, absent).obligation(), absent);
+    }
+    var situation = new Situation(open, head.lapsedThrough(), /* isQuiet= */ false);
+    return EnumSet.of(Step.LOOKUP, Step.WAIT)
+        .containsAll(stepsBySituation.computeIfAbsent(situation, this::decideSteps));
+  }
+
+  private boolean isProgressPromised(OpenObligation open) {
+    List<Evidence> listed = open.getHistory().getEvidenceList();
+    if (open.getAccepted() && (listed.isEmpty() || !listed.getFirst().getUnconfirmed())) {
+      return false; // The provider has lost work that it reported, or release 0.4.0 accepted it.
+    }
+    boolean mayResend =
+        Contracts.allowsResends(contract)
+            && !open.getKeyWindowClosed()
+            && (!EffectRules.isWithdrawn(open)
+                || open.getWithdrawalCause() == Cause.CAUSE_DEADLINE);
+    return mayResend
+        || contract.getAbort()
+        || (contract.hasRequestLifetimeMs() && !open.getAccepted());
   }
 
   private void listSteps(World world, BiConsumer<String, World> steps) {
@@ -310,20 +358,21 @@ public final class Explorer {
             reply.index(),
             item.withOpen(
                 ArchiveModel.awaitHandle(
-                    world, open, listEvidence(transition.obligation(), reply.evidence()))));
+                    world, open, listEvidence(open, transition.obligation(), reply.evidence()))));
   }
 
   /**
    * Keeps what the rules read of the listed evidence: whether the last pending reply was
    * unconfirmed, and if so whether the last reply was absent.
    */
-  private static OpenObligation listEvidence(OpenObligation open, Evidence reply) {
+  private static OpenObligation listEvidence(
+      OpenObligation before, OpenObligation open, Evidence reply) {
     List<Evidence> listed = open.getHistory().getEvidenceList();
     boolean isUnconfirmed =
         reply.getKind() == EvidenceKind.EVIDENCE_KIND_PENDING
             ? reply.getAcknowledged()
             : !listed.isEmpty();
-    if (!isUnconfirmed && listed.isEmpty()) {
+    if (listed.isEmpty() && (!isUnconfirmed || (before.getAccepted() && reply.getUnconfirmed()))) {
       return open;
     }
     AttemptHistory.Builder history = open.getHistory().toBuilder().clearEvidence();
@@ -332,7 +381,9 @@ public final class Explorer {
           .addEvidenceBuilder()
           .setKind(EvidenceKind.EVIDENCE_KIND_PENDING)
           .setCallKind(CallKind.CALL_KIND_SEND)
-          .setAcknowledged(true);
+          .setAcknowledged(true)
+          .setUnconfirmed(
+              listed.isEmpty() ? reply.getUnconfirmed() : listed.getFirst().getUnconfirmed());
       if (reply.getKind() == EvidenceKind.EVIDENCE_KIND_ABSENT) {
         history.addEvidenceBuilder().setKind(EvidenceKind.EVIDENCE_KIND_ABSENT);
       }

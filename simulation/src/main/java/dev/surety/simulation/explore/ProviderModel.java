@@ -133,16 +133,22 @@ final class ProviderModel {
     if (replies != Replies.ALL || !contract.hasLookupLagMs() || request.index() > 0) {
       return;
     }
-    Evidence reply =
-        createEvidence(request, EvidenceKind.EVIDENCE_KIND_PENDING).setAcknowledged(true).build();
-    listReplies(world, request, reply, remote, retained, steps);
-    listSendReplies(
-        remote,
-        (kind, after) -> {
-          if (kind == EvidenceKind.EVIDENCE_KIND_PENDING) {
-            listReplies(world, request, reply, after, retained, steps);
-          }
-        });
+    // A leader sets the field unconfirmed only from feature version 4.
+    for (boolean isMarked : new boolean[] {false, true}) {
+      Evidence reply =
+          createEvidence(request, EvidenceKind.EVIDENCE_KIND_PENDING)
+              .setAcknowledged(true)
+              .setUnconfirmed(isMarked)
+              .build();
+      listReplies(world, request, reply, remote, retained, steps);
+      listSendReplies(
+          remote,
+          (kind, after) -> {
+            if (kind == EvidenceKind.EVIDENCE_KIND_PENDING) {
+              listReplies(world, request, reply, after, retained, steps);
+            }
+          });
+    }
   }
 
   /** Lists the evidence that a leader with any observations makes of {@code reply}. */

@@ -10,6 +10,18 @@ class ProgressMutantTest extends MutantTest {
   List<Mutant> listMutants() {
     return List.of(
         new Mutant(
+            "UNCONFIRMED_WORK_IS_NEVER_ABORTED",
+            "core.effect.EffectRules",
+            "&& !isAcceptanceConfirmed(obligation)",
+            "&& !obligation.getAccepted()",
+            Detector.exploreAllReplies("no progress")),
+        new Mutant(
+            "OVERDUE_UNCONFIRMED_WORK_IS_NOT_FINISHED",
+            "core.effect.EffectRules",
+            "isWithdrawn(obligation) && !finishesOverdue",
+            "isWithdrawn(obligation)",
+            Detector.exploreAllReplies("no progress")),
+        new Mutant(
             "REFUSAL_IS_FINAL",
             "core.reconcile.RefusalWatch",
             "othersSucceed && callStartNs >= confirmationEndNs",

@@ -25,7 +25,7 @@ class RepeatableMutantTest extends MutantTest {
         new Mutant(
             "SUCCESSOR_PRECEDES_ARCHIVED_REPEAT",
             "core.effect.Reservations",
-            "isRepeatable ? index : inherited",
+            "isRepeatable || settled.getFulfilledByState() ? index : inherited",
             "inherited",
             Detector.exploreRestores("reordered")),
         new Mutant(

@@ -33,6 +33,8 @@ public final class ObligationJson {
     OpenObligation open = view.getOpen();
     json.writeBooleanField("accepted", open.getAccepted());
     json.writeBooleanField("outdated_settings", view.getOutdatedSettings());
+    Json.writeText(json, "pinned_settings_id", view.getPinnedSettingsId());
+    json.writeBooleanField("account_changed", view.getAccountChanged());
     Cause withdrawal =
         view.hasOpen()
             ? open.getWithdrawalCause()

@@ -1,0 +1,100 @@
+package dev.surety.core;
+
+import static dev.surety.protocol.CallKind.CALL_KIND_SEND;
+import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_APPLIED;
+import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_MISCONFIGURED;
+import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_UNKNOWN;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.surety.core.effect.Resolvers;
+import dev.surety.protocol.Evidence;
+import dev.surety.protocol.EvidenceKind;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Replies that show the state of a resource, and name neither the key nor the account. */
+class StateReplyTest extends EffectTestBase {
+  private static final Evidence STATE = Evidence.newBuilder().setReportsState(true).build();
+
+  @ParameterizedTest
+  @CsvSource({"20000, 20", "0, 30"})
+  void resendHoldsTheLaneUntilTheUnansweredRequestHasLapsed(long lifetimeMs, int holdSeconds) {
+    fixture =
+        new PartitionFixture(
+            lifetimeMs == 0 ? KEYS : KEYS.toBuilder().setRequestLifetimeMs(lifetimeMs).build());
+    fixture.provider =
+        call -> fixture.calls.size() == 1 ? EVIDENCE_KIND_UNKNOWN : EVIDENCE_KIND_APPLIED;
+    fixture.replyTemplate = call -> STATE;
+    recordObligation("s");
+    advanceSeconds(1);
+    assertThat(getState("s")).isEqualTo(FULFILLED);
+
+    fixture.append("s", PartitionFixture.createEvent("second", "s"));
+    advanceSeconds(holdSeconds - 2);
+
+    assertThat(countCalls(CALL_KIND_SEND)).isEqualTo(2);
+    advanceSeconds(2);
+    assertThat(countCalls(CALL_KIND_SEND)).isEqualTo(3);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"EVIDENCE_KIND_UNKNOWN, 1", "EVIDENCE_KIND_PENDING, 2", "EVIDENCE_KIND_APPLIED, 2"})
+  void lookupHoldsTheLaneOnlyIfTheRequestMayNotHaveArrived(EvidenceKind sendReply, int sendCount) {
+    startPartition(LOOKUP, sendReply, EVIDENCE_KIND_APPLIED);
+    fixture.replyTemplate = call -> STATE;
+    recordObligation("s");
+    advanceSeconds(8);
+    assertThat(getState("s")).isEqualTo(FULFILLED);
+
+    fixture.append("s", PartitionFixture.createEvent("second", "s"));
+
+    assertThat(countCalls(CALL_KIND_SEND)).isEqualTo(sendCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "true, false, outdated_settings",
+    "false, true, outdated_settings",
+    "false, false, fulfilled/none"
+  })
+  void lookupWithOtherSecretsCountsOnlyIfItNamesTheKeyInTheSameAccount(
+      boolean reportsState, boolean hasResolver, String expectedState) {
+    startPartition(LOOKUP, EVIDENCE_KIND_UNKNOWN, EVIDENCE_KIND_MISCONFIGURED);
+    if (hasResolver) {
+      fixture.changeProvider(provider -> provider.putSettings(Resolvers.URL, "resolver"));
+    }
+    recordObligation("s");
+    fixture.credentialFingerprint = 1L << 40;
+    fixture.provider =
+        call ->
+            call.credentialFingerprint() == 1 ? EVIDENCE_KIND_MISCONFIGURED : EVIDENCE_KIND_APPLIED;
+    fixture.replyTemplate = call -> reportsState ? STATE : Evidence.getDefaultInstance();
+
+    advanceSeconds(30);
+
+    assertThat(getState("s")).isEqualTo(expectedState);
+    assertThat(fixture.getObligation("s", 1).getAccountChanged()).isEqualTo(hasResolver);
+  }
+
+  @Test
+  void doubtsOfDifferentSecretsHaveDifferentSettingsIds() {
+    startPartition(KEYS, EVIDENCE_KIND_UNKNOWN, EVIDENCE_KIND_UNKNOWN);
+    recordObligation("a");
+    fixture.credentialFingerprint = 2;
+    recordObligation("b");
+    recordObligation("c");
+    assertThat(getSettingsId("b")).isEmpty();
+
+    fixture.credentialFingerprint = 3;
+
+    assertThat(getSettingsId("b"))
+        .isNotEmpty()
+        .isEqualTo(getSettingsId("c"))
+        .isNotEqualTo(getSettingsId("a"));
+  }
+
+  private String getSettingsId(String stream) {
+    return fixture.getObligation(stream, 1).getPinnedSettingsId();
+  }
+}
