@@ -1,12 +1,13 @@
 #!/usr/bin/env python3
 """Runs reproduction scripts against the build in the working directory, and prints one line for each.
 
-A script that open-bugs.txt lists must fail, and every other one must pass.
+A script that the README's known issues name must fail, and every other one must pass.
 """
 import argparse
 import os
 import pathlib
 import queue
+import re
 import shutil
 import signal
 import subprocess
@@ -22,13 +23,12 @@ VERDICTS = {0: "pass", 1: "fail"}
 SCRIPT_DIRECTORY = pathlib.Path(__file__).resolve().parent
 
 
-def read_names(file_name: str) -> set[str]:
-    path = SCRIPT_DIRECTORY / file_name
-    lines = path.read_text().splitlines() if path.exists() else []
-    names = {line for line in lines if line and not line.startswith("#")}
+def read_names(path: pathlib.Path) -> set[str]:
+    """Returns the names of scripts in a file. A copy of this directory has no such files."""
+    names = set(re.findall(r"\b[a-z]+__\w+", path.read_text())) if path.exists() else set()
     for name in names:
         if not (SCRIPT_DIRECTORY / f"{name}.py").exists():
-            parser.error(f"{file_name}: no script has the name {name}")
+            parser.error(f"{path}: no script has the name {name}")
     return names
 
 
@@ -78,15 +78,18 @@ def check_script(script: pathlib.Path) -> bool:
 
 parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("patterns", nargs="*", default=[""], help="parts of script names; default: all scripts")
+parser.add_argument("--listed", action="store_true", help="only the scripts of open bugs and of regressions.txt")
 parser.add_argument("--jobs", type=int, default=max(1, (os.cpu_count() or 1) // 6))
 parser.add_argument("--port", type=int, default=24000, help=f"first loopback port; each job uses {PORTS_PER_JOB}")
 parser.add_argument("--without-trigger", action="store_true", help="omit each trigger, so that every script must pass")
 options = parser.parse_args()
-open_bugs = read_names("open-bugs.txt")
+open_bugs = read_names(SCRIPT_DIRECTORY.parent / "README.md")
+listed_names = open_bugs | read_names(SCRIPT_DIRECTORY / "regressions.txt")
 scripts = [
     script
     for script in sorted(SCRIPT_DIRECTORY.glob("*__*.py"))
     if any(pattern in script.stem for pattern in options.patterns)
+    and (script.stem in listed_names or not options.listed)
 ]
 if not scripts:
     parser.error(f"no script matches patterns={options.patterns}")

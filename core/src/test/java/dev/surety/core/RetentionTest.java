@@ -30,6 +30,7 @@ import java.util.stream.IntStream;
 import org.assertj.core.data.Percentage;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a trim deletes, what it keeps, and what it costs. */
 class RetentionTest extends RetentionTestBase {
@@ -330,6 +331,22 @@ class RetentionTest extends RetentionTestBase {
             item ->
                 assertThat(item.getEstimatedBytes())
                     .isCloseTo(3_000_000, Percentage.withPercentage(5)));
+  }
+
+  @Test
+  @ExpectedToFail(value = "The estimate samples ten records", withExceptions = AssertionError.class)
+  void estimatesTheStorageOfAStreamWithRareLargeEvents() {
+    fixture.processor = event -> List.of();
+    for (int index = 0; index < 100; index++) {
+      Event event = createJsonEvent("1".repeat(index % 20 == 0 ? 500_000 : 1));
+      fixture.append(STREAM, event.toBuilder().setId("" + index).build());
+    }
+    var request =
+        PartitionRequest.newBuilder()
+            .setGetStatistics(GetStatisticsRequest.newBuilder().setIncludesStorage(true));
+
+    assertThat(fixture.send(request).getStatistics().getStorage().getPrefixes(0).getEstimatedBytes())
+        .isCloseTo(2_500_000, Percentage.withPercentage(20));
   }
 
   private TrimBlocker getBlocker() {
