@@ -24,6 +24,7 @@ from recording.record import load_record
 from recording.spans import run_collector
 
 SDKS = ("java", "typescript", "python")
+PROCEDURES = ["rerun", "resubmit", "repin", "resolve", "unproven", "restore"]
 SELF_TEST_PROCESS_COUNT = 4
 
 
@@ -46,8 +47,9 @@ def parse_options():
     commands = parser.add_subparsers(dest="workload", required=True)
     ledger = commands.add_parser("ledger", help="appends, reads, deploys, rollbacks and operators' decisions")
     lifecycle = commands.add_parser("lifecycle", help="restores, trims, erasures, sent events, rollouts and SDKs")
+    orders = commands.add_parser("orders", help="processors that deduplicate and compensate, and operators' procedures")
     fault_parser = create_list_parser(NODE_FAULTS + OPTIONAL_FAULTS + ["restore"])
-    for command, rate in ((ledger, 50), (lifecycle, 20)):
+    for command, rate in ((ledger, 50), (lifecycle, 20), (orders, 5)):
         command.add_argument("--seed", type=int, default=1)
         command.add_argument("--rate", type=int, default=rate, help="appends each second")
         command.add_argument("--faults", type=fault_parser, help="the node faults, with commas, or none")
@@ -71,7 +73,13 @@ def parse_options():
     lifecycle.add_argument("--sdks", type=create_list_parser(SDKS), default=["java"], help="the languages, with commas")
     lifecycle.add_argument("--seaweedfs", type=parse_path, help="the weed executable, for an S3 archive")
     lifecycle.add_argument("--upgrade-from", type=parse_path, help="the distribution of 0.3.0, to start on")
+    orders.add_argument("--duration", type=int, default=70, help="the least number of seconds of load")
+    orders.add_argument("--streams", type=int, default=20)
+    orders.add_argument("--processors", type=int, default=12, help="the number of processors in each stream")
+    orders.add_argument("--procedures", type=create_list_parser(PROCEDURES), default=PROCEDURES, help="with commas")
     options = parser.parse_args()
+    if options.workload == "orders" and "restore" in (options.faults or []):
+        parser.error("--faults: the orders workload restores with --procedures restore")
     if options.workload == "ledger" and "restore" in (options.faults or []):
         parser.error("--faults: the ledger workload has no archive to restore. Use --restore")
     if not options.check and not (options.distribution / "lib").is_dir():

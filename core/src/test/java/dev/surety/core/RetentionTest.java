@@ -345,7 +345,8 @@ class RetentionTest extends RetentionTestBase {
         PartitionRequest.newBuilder()
             .setGetStatistics(GetStatisticsRequest.newBuilder().setIncludesStorage(true));
 
-    assertThat(fixture.send(request).getStatistics().getStorage().getPrefixes(0).getEstimatedBytes())
+    assertThat(
+            fixture.send(request).getStatistics().getStorage().getPrefixes(0).getEstimatedBytes())
         .isCloseTo(2_500_000, Percentage.withPercentage(20));
   }
 
