@@ -1,5 +1,6 @@
 package dev.surety.client;
 
+import java.util.List;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;
@@ -23,6 +24,14 @@ public final class Selection {
   /** Selects the streams that are parked for {@code reason}, such as {@code state_rebuilt}. */
   public Selection withFailureReason(@Nullable String reason) {
     return withParameter("reason", reason);
+  }
+
+  /**
+   * For a rerun: also selects the events that it would refuse for these reasons, such as {@code
+   * later_output}. Each stream records them.
+   */
+  public Selection withOverrides(List<String> refusals) {
+    return withParameter("override", refusals.isEmpty() ? null : String.join(",", refusals));
   }
 
   /** Selects timers by their exact name, or by a prefix that ends in {@code *}. */

@@ -32,6 +32,7 @@ import org.junit.jupiter.api.Test;
 class BadDeployTest {
   private final PartitionFixture fixture = new PartitionFixture(PartitionFixture.KEYS_ONLY);
   private final Selector.Builder selector = Selector.newBuilder().setProcessorId("main");
+  private List<String> overrides = List.of();
 
   @Test
   void importedEventHasNoOutputEvenIfTheWorkerReturnsSome() {
@@ -128,6 +129,9 @@ class BadDeployTest {
     fixture.provider = call -> EvidenceKind.EVIDENCE_KIND_APPLIED;
     deployVersion(1);
     fixture.calls.clear();
+    assertThat(runAction(BULK_ACTION_RERUN, false))
+        .containsExactly("unproven", "later_output", "fulfilled", "later_output", "open");
+    overrides = List.of("later_output");
     List<String> expected = List.of("unproven", "", "fulfilled", "", "open");
     assertThat(runAction(BULK_ACTION_RERUN, true)).isEqualTo(expected);
     assertThat(fixture.calls).isEmpty();
@@ -169,6 +173,7 @@ class BadDeployTest {
 
   @Test
   void rerunNeitherRevivesNorPrefersAnOldIntent() {
+    overrides = List.of("later_output");
     fixture.permitsAvailable = false;
     fixture.processor = event -> List.of();
     fixture.append("s", createEvent("1", "missed"));
@@ -203,6 +208,7 @@ class BadDeployTest {
             .setAction(action)
             .setSelector(selector)
             .setDryRun(dryRun)
+            .addAllOverrides(overrides)
             .setOperator("root")
             .setLimit(500);
     List<String> refusals = new ArrayList<>();

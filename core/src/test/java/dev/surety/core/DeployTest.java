@@ -142,11 +142,16 @@ class DeployTest {
         fixture, DeliveryResult.newBuilder().setEpoch(epoch).setProcessedCount(2).build());
     fixture.runUntilIdle();
 
-    assertThat(newWorker.deliveries()).map(Delivery::getEventsCount).containsExactly(3);
+    // The event of the added type was appended before the deploy.
+    assertThat(newWorker.deliveries())
+        .flatMap(Delivery::getEventsList)
+        .map(event -> event.getOffset())
+        .containsExactly(0L, 2L);
   }
 
   @Test
-  void skipKeepsEarlierEventsOfNewlyDeclaredTypes() {
+  void skipKeepsEarlierEventsOfTypesThatAreDeclaredAgain() {
+    deployVersion(2, "a", "b");
     fixture.workerResponds = false;
     fixture.partition.removeWorker(fixture);
     fixture.append("s", createEvent("0", "b"), createEvent("1", "a"));
@@ -303,7 +308,8 @@ class DeployTest {
     decideRegistration("s", 3, /* precedesRegistration= */ false);
     assertThat(listRerunOffsets()).containsExactly(4L);
 
-    assertThat(rerunLatest()).containsExactly("3 ", "4 already_rerun");
+    assertThat(rerunLatest()).containsExactly("3 later_output", "4 already_rerun");
+    assertThat(rerunLatest("later_output")).containsExactly("3 ", "4 already_rerun");
     assertThat(listRerunOffsets()).containsExactly(4L, 3L);
   }
 
@@ -346,10 +352,10 @@ class DeployTest {
   }
 
   /** Returns the offset and the refusal of each item. */
-  private List<String> rerunLatest() {
+  private List<String> rerunLatest(String... overrides) {
     BulkRequest.Builder request =
         BulkRequest.newBuilder().setAction(BulkAction.BULK_ACTION_RERUN).setLimit(500);
-    request.getSelectorBuilder().setProcessorId("latest");
+    request.addAllOverrides(List.of(overrides)).getSelectorBuilder().setProcessorId("latest");
     List<String> items = new ArrayList<>();
     do {
       BulkPage page = fixture.send(PartitionRequest.newBuilder().setBulk(request)).getBulk();

@@ -418,7 +418,7 @@ class MixedCodeTest extends BuildTestBase {
   private void assertStreamAwaitsDecision(Worker worker) {
     assertThat(worker.replayedOffsets).isEmpty();
     assertThat(getFailure().getParked()).isTrue();
-    assertThat(getFailure().getError()).contains("Rolled-back code has rebuilt");
+    assertThat(getFailure().getReason()).isEqualTo(FailureReason.FAILURE_REASON_STATE_REBUILT);
   }
 
   private static List<StateEntry> createEntries(int count) {

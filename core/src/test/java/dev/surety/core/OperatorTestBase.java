@@ -34,6 +34,7 @@ abstract class OperatorTestBase {
 
   PartitionFixture fixture = new PartitionFixture(PartitionFixture.KEYS_ONLY);
   final Selector.Builder selector = Selector.newBuilder().setProcessorId("main");
+  List<String> overrides = List.of();
   BiConsumer<Event, EventOutput.Builder> code = OperatorTestBase::recordCharge;
   Predicate<Event> failsEvent = event -> false;
 
@@ -103,6 +104,7 @@ abstract class OperatorTestBase {
     return BulkRequest.newBuilder()
         .setAction(action)
         .setSelector(selector)
+        .addAllOverrides(overrides)
         .setOperator("root")
         .setLimit(500);
   }
@@ -129,7 +131,7 @@ abstract class OperatorTestBase {
   }
 
   void skipEvent(long offset) {
-    var event = ParkedEvent.newBuilder().setProcessorId("main").setEventOffset(offset);
+    var event = ParkedEvent.newBuilder().setProcessorId("main").setEventOffset(offset).setFailureId(getFailure().getReplay() ? getFailure().getFailureId() : 0);
     assertThat(fixture.operate(STREAM, OperatorRequest.newBuilder().setSkip(event)).hasError())
         .isFalse();
   }

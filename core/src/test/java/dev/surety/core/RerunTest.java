@@ -54,7 +54,7 @@ class RerunTest extends OperatorTestBase {
   }
 
   @Test
-  void interruptedRequestNeitherRunsItsEventsNorDropsThoseOfAnother() {
+  void interruptedRequestRunsItsEventsAndDropsNoneOfAnother() {
     appendWithoutOutput("a1");
     selector.setSinceMs(fixture.getWallMs());
     appendWithoutOutput("a2", "a3");
@@ -66,7 +66,7 @@ class RerunTest extends OperatorTestBase {
     sendPages(narrow);
     runWorker();
 
-    assertThat(listCalledTargets()).containsExactly("a2", "a3");
+    assertThat(listCalledTargets()).containsExactly("a1", "a2", "a3");
   }
 
   @Test
@@ -103,6 +103,7 @@ class RerunTest extends OperatorTestBase {
 
   @Test
   void eventThatIsSkippedDuringItsRerunCanRunAgain() {
+    overrides = List.of("later_output");
     appendWithoutOutput("a1");
     long sinceMs = fixture.getWallMs();
     appendWithoutOutput("a2");
@@ -160,6 +161,7 @@ class RerunTest extends OperatorTestBase {
   @ParameterizedTest
   @CsvSource({"request", "version", "stateVersion", "restart"})
   void backlogHasOneTurnAfterAnInterruptedKeyScan(String interruption) {
+    overrides = List.of("later_output");
     for (int deliveryCount = 0; deliveryCount < 8; deliveryCount++) {
       fixture = new PartitionFixture(PartitionFixture.KEYS_ONLY);
       fixture.workerResponds = false;
@@ -264,6 +266,7 @@ class RerunTest extends OperatorTestBase {
 
   @Test
   void refusesAnEventWhoseTimerTheCodeReplacesByAnother() {
+    overrides = List.of("later_output");
     code = (event, output) -> addIndirectOutput(event, output, /* emits= */ false);
     appendEvents("invoice1");
     runWorker();
@@ -316,6 +319,7 @@ class RerunTest extends OperatorTestBase {
 
   @Test
   void appliesNoOlderValueAfterTheNewerOneHasSettled() {
+    overrides = List.of("later_output");
     appendWithoutOutput("limit1");
     code =
         (event, output) ->
@@ -459,6 +463,7 @@ class RerunTest extends OperatorTestBase {
   @ParameterizedTest
   @CsvSource({"true,false", "false,false", "true,true", "false,true"})
   void recordsObligationsOnlyIfTheCodeKeepsTheFirstRunsEventOrTimer(boolean emits, boolean keeps) {
+    overrides = List.of("later_output");
     deployVersion(1, "invoice", "requested");
     code = (event, output) -> addIndirectOutput(event, output, emits);
     appendEvents("invoice1");

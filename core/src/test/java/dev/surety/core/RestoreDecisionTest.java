@@ -264,6 +264,36 @@ class RestoreDecisionTest extends RestoreTestBase {
     assertThat(resubmitObligation(FIRST).hasError()).isTrue();
   }
 
+  /** Two outcomes separate the event's obligations: a superseded one, and a withheld one. */
+  @Test
+  void rerunFindsEveryObligationOfAWithheldEvent() {
+    code =
+        (event, output) -> {
+          if (event.getType().equals("order")) {
+            output.addEmittedEventsBuilder().setType("invoice");
+            return;
+          }
+          output.addObligations(PartitionFixture.createObligation("status").setSupersedeKey("k"));
+          if (event.getType().equals("invoice")) {
+            output.addObligations(PartitionFixture.createObligation("charge"));
+          }
+        };
+    appendEvents("order1");
+    recordRestore();
+    fixture.configure(next -> next.addPausedProcessorIds("main"));
+    appendEvents("change1");
+    fixture.deliveries.clear();
+    fixture.configure(next -> next.clearPausedProcessorIds());
+    runWorker();
+    List<Long> offsets = listOffsets(ObligationFilter.OBLIGATION_FILTER_WITHHELD);
+    assertThat(offsets.getLast() - offsets.getFirst()).isEqualTo(3);
+    denyObligation(offsets.getFirst());
+    resolveObligation(offsets.getLast(), FULFILMENT);
+    overrides = List.of("later_output");
+
+    assertThat(runAction(BULK_ACTION_RERUN)).doesNotContain("");
+  }
+
   @Test
   void rerunUnlistsTheDeniedObligationThatItReplaces() {
     withholdEvents("order1");

@@ -1,5 +1,7 @@
 package dev.surety.core;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.surety.core.metadata.MetadataRules;
@@ -135,6 +137,69 @@ class RolloutTest extends BuildTestBase {
         .containsExactly(2, 4);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anEarlierRolloutDoesNotAnswerForALaterVersion(boolean wasAborted) {
+    var abort = MetadataCommand.newBuilder().setAbortProcessorId("main");
+    var promote = MetadataCommand.newBuilder().setPromoteProcessorId("main");
+    setRollout(wasAborted ? 4 : 2, 5);
+    assertThat(applyCommand(wasAborted ? abort : promote)).isEmpty();
+
+    assertThat(registerWorker(new Worker(3, 1, 33, List.of()))).isEqualTo(3);
+
+    assertThat(applyCommand(abort)).contains("has no rollout");
+    assertThat(applyCommand(promote)).contains("has no rollout");
+  }
+
+  @Test
+  void abortedCanaryRecordsNoFailure() {
+    canary.fails = true;
+    setRollout(2, 100);
+    connectWorker(canary);
+    appendEvents("order1");
+    applyCommand(MetadataCommand.newBuilder().setAbortProcessorId("main"));
+
+    canary.answerDelivery();
+
+    assertThat(canary.answeredDeliveries).hasSize(1);
+    assertThat(getCheckpoint().hasFailure()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void decisionReleasesAStreamThatACanaryHasParked(boolean skips) {
+    deployWorker(new Worker(2, 1, 22, createCounter(1)));
+    processEvents("order1");
+    rerunEvents(deployWorker(stable));
+    setRollout(3, 100);
+    Worker fix = connectWorker(new Worker(3, 1, 33, createCounter(1)));
+    processEvents("order2");
+    assertStreamIsParked(FailureReason.FAILURE_REASON_STATE_REBUILT);
+
+    assertThat(decideFailure(skips)).isEmpty();
+    runWorkers();
+
+    assertStreamIsProcessed();
+    assertThat(fix.replayedOffsets).hasSize(skips ? 0 : 1);
+  }
+
+  @Test
+  void rollbackAndItsUndoAreRegisteredDuringARollout() {
+    deployWorker(canary);
+    setRollout(4, 0);
+    var policy = new RegistrationPolicy();
+    var configuration = fixture.partition.getConfiguration();
+    policy.chooseRegistration(configuration, List.of(stable.definition), 0);
+
+    MetadataCommand rollback =
+        policy.chooseRegistration(configuration, List.of(stable.definition), Long.MAX_VALUE / 2);
+
+    assertThat(rollback).isNotNull();
+    assertThat(applyCommand(rollback.toBuilder())).isEmpty();
+    assertThat(registerWorker(new Worker(3, 1, 33, List.of()))).isOne();
+    assertThat(registerWorker(canary)).isEqualTo(2);
+  }
+
   @Test
   void anotherStateVersionWaitsForThePromotion() {
     var incompatible = new Worker(2, 2, 22, List.of());
@@ -203,6 +268,8 @@ class RolloutTest extends BuildTestBase {
           current ->
               current
                   .setProcessors(0, next.getProcessors(0))
+                  .clearRolledBackProcessors()
+                  .addAllRolledBackProcessors(next.getRolledBackProcessorsList())
                   .clearRollouts()
                   .addAllRollouts(next.getRolloutsList())
                   .clearPromotedRollouts()

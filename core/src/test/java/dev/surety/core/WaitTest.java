@@ -181,6 +181,8 @@ class WaitTest extends OperatorTestBase {
   @Test
   void deployThatDeclaresAPendingEventIsWaitedFor() {
     deployVersion(2, "a");
+    fixture.partition.removeWorker(fixture);
+    fixture.advanceTime(Duration.ofSeconds(1));
     appendEvents("a1", "b1");
     List<PartitionResponse> responses =
         startWait(createWait(0).setOffsetRanges(1, 2).setSettled(true));

@@ -27,6 +27,14 @@ public final class Rollouts {
         .toList();
   }
 
+  public static @Nullable Rollout findLastAbort(
+      ClusterConfigurationOrBuilder configuration, String processorId) {
+    return configuration.getAbortedRolloutsList().reversed().stream()
+        .filter(aborted -> aborted.getProcessorId().equals(processorId))
+        .findFirst()
+        .orElse(null);
+  }
+
   public static boolean isBarred(
       ClusterConfigurationOrBuilder configuration, String processorId, int version) {
     return configuration.getAbortedRolloutsCount() > 0
@@ -38,8 +46,9 @@ public final class Rollouts {
       ClusterConfigurationOrBuilder configuration,
       ProcessorDefinition registered,
       ProcessorDefinition offered) {
+    Rollout rollout = findRollout(configuration, offered.getId());
     return offered.getVersion() != registered.getVersion()
-        && (findRollout(configuration, offered.getId()) != null
+        && ((rollout != null && !isRollback(configuration, rollout, registered, offered))
             || isBarred(configuration, offered.getId(), offered.getVersion()));
   }
 
@@ -62,7 +71,7 @@ public final class Rollouts {
           .formatted(version, id);
     }
     Rollout rollout = findRollout(configuration, id);
-    if (rollout == null || version <= registered.getVersion()) {
+    if (rollout == null || version <= registered.getVersion() || isRollback(configuration, rollout, registered, offered)) {
       return null;
     }
     if (version != rollout.getVersion()) {
@@ -73,5 +82,21 @@ public final class Rollouts {
         ? null
         : "version %d of processor '%s' has other eventTypes or another stateVersion than version %d, so it gets no events until it is promoted"
             .formatted(version, id, registered.getVersion());
+  }
+
+  /** Includes the return of a rolled-back version, whose workers may only have restarted. */
+  private static boolean isRollback(
+      ClusterConfigurationOrBuilder configuration,
+      Rollout rollout,
+      ProcessorDefinition registered,
+      ProcessorDefinition offered) {
+    return Rule.ROLLOUT_CHECKS.holdsAt(configuration.getFeatureVersion())
+        && offered.getVersion() < rollout.getVersion()
+        && (offered.getVersion() < registered.getVersion()
+            || configuration.getRolledBackProcessorsList().stream()
+                .anyMatch(
+                    each ->
+                        each.getId().equals(offered.getId())
+                            && each.getVersion() == offered.getVersion()));
   }
 }

@@ -36,6 +36,8 @@ public enum Rule {
 
   // Processors.
 
+  /** An event type that a deploy adds causes no first run of an earlier event in a backlog. */
+  ADDED_TYPES(4),
   /** The metadata lists builds in the order of their first connection. */
   BUILD_ORDER(2),
   /** Timers, failures and checkpoints name builds by id, and no build is newer than another. */
@@ -45,20 +47,36 @@ public enum Rule {
    * missed rollback hands over the records of an absence.
    */
   DECLARED_STATE_CHANGES(3),
+  /** A rebuild that drops keys or fields under an unchanged state version parks other builds. */
+  DROPPED_FIELDS(4),
   /** A failure has an id and a reason, and a decision about a rebuild must name the id. */
   FAILURE_IDS(3),
   /** The timers of an imported event are set, or else listed as discarded. */
   IMPORTED_TIMERS(3),
   /** A record of undeclared events says how many were imported. */
   IMPORTED_EVENT_COUNTS(2),
+  /**
+   * A rerun is refused after a later output, and records the output that it discards. No processor
+   * gets an outcome that was replaced before its turn.
+   */
+  LATER_OUTPUTS(4),
   /** Every import lists its overdue timers, also one that keeps no timers. */
   OVERDUE_IMPORTED_TIMERS(4),
   /** A parked event is retried unless it endangers its worker, and keeps the time of its park. */
   PARKED_RETRIES(3),
+  /** A delivery from before a pause commits nothing after the resume. */
+  PAUSE_COUNTS(4),
   /** An operator can bound the start offset that unversioned entries did not store. */
   REGISTRATION_BOUNDS(2),
+  /** The skip of a processed event needs the failure's id, and lasts for one rebuild. */
+  REPLAY_SKIPS(4),
   /** Reruns have request ids, scan supersede keys and track indirect outputs. */
   RERUN_TRACKING(2),
+  /**
+   * Only a repeated abort or promotion succeeds without a rollout. An aborted version neither fails
+   * nor resets, a canary's parks can be decided, and a rollback can be registered during a rollout.
+   */
+  ROLLOUT_CHECKS(4),
   /** A version can run on a share of the streams before it is registered. */
   ROLLOUTS(3),
   /** The event types of a rolled-back version stay pending. */

@@ -27,7 +27,8 @@ public final class SimulationMain {
         800000000   The loss of every disk, or disk images, with an archive
         900000000   Restores from copies with timers, chained outcomes and supersede keys
         1000000000  Imports, pauses, bulk cancellations, resubmits and reruns
-        9000000000  The same, and the rollback and removal of a processor
+        1024000000  The same, with processors that deduplicate, carry forward and compensate
+        9000000000  Reruns, and the rollback and removal of a processor
 
         Offset      Adds
         5000000     Five nodes and replicas, also on top of an offset of whole tens of millions

@@ -20,6 +20,16 @@ class RerunSimulationTest {
     assertThat(rerunCount).isGreaterThan(100);
   }
 
+  @Test
+  void chargesNoOrderTwiceThroughAState() {
+    long rerunCount =
+        LongStream.range(0, 100)
+            .mapToObj(index -> SimulatedCluster.runSeed(SeedRanges.FIRST_INVOICING_SEED + index))
+            .mapToLong(result -> result.counts().getOrDefault("rerun/invoicing", 0L))
+            .sum();
+    assertThat(rerunCount).isGreaterThan(20);
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {1000000277, 1000100087})
   void reportsNoDenialOfWorkThatARerunHasDone(long seed) {

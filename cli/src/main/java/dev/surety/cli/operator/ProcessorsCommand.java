@@ -39,7 +39,7 @@ public final class ProcessorsCommand {
     @Option(
         names = "--failure-id",
         paramLabel = "ID",
-        description = "As `processors failures` shows it. A decision about a rebuild needs it.")
+        description = "As `processors failures` shows it. A decision about a rebuild, or the skip of a replay, needs it.")
     private @Nullable String failureId;
 
     @Option(
@@ -75,7 +75,7 @@ public final class ProcessorsCommand {
     @Option(
         names = "--reason",
         paramLabel = "REASON",
-        description = "As `processors failures` shows it. A decision about a rebuild needs it.")
+        description = "As `processors failures` shows it. A decision about a rebuild, or the skip of a replay, needs it.")
     private @Nullable String reason;
 
     Selection narrowSelection(BulkOptions options) {
@@ -161,6 +161,7 @@ public final class ProcessorsCommand {
                     createColumn("FAILURES", "failure_count"),
                     createColumn("AUTO RETRY", "auto_retry"),
                     createColumn("REASON", "reason"),
+                    createColumn("REPLAY", "replay"),
                     createColumn("FAILURE ID", "failure_id"),
                     new Column<>("ERROR", ProcessorsCommand::getFirstErrorLine)),
                 "No failures"));
@@ -256,12 +257,19 @@ public final class ProcessorsCommand {
       @Parameters(paramLabel = "PROCESSOR", converter = TextConverter.class) String id)
       throws IOException {
     connection.runCommand(
-        (client, output) ->
-            output.printResult(
-                client.getAdmin().abortRollout(id),
-                () ->
-                    output.printLine(
-                        "Aborted. Its version commits nothing more, so stop its workers.")));
+        (client, output) -> {
+          JsonNode result = client.getAdmin().abortRollout(id);
+          // A node of release 0.4.0 does not name it.
+          String version =
+              result.has("aborted_version")
+                  ? "Version " + result.path("aborted_version").asInt()
+                  : "Its version";
+          output.printResult(
+              result,
+              () ->
+                  output.printLine(
+                      "Aborted. " + version + " commits nothing more, so stop its workers."));
+        });
   }
 
   @Command(name = "resume", description = "End a pause.")
@@ -326,8 +334,19 @@ public final class ProcessorsCommand {
   }
 
   @Command(name = "rerun", description = "Run events that had no effect again. Requires --since.")
-  void rerunEvents(@Mixin BulkOptions options) throws IOException {
-    options.runAction(AdminClient.BulkAction.RERUN, options.selection.toSelection());
+  void rerunEvents(
+      @Mixin BulkOptions options,
+      @Option(
+              names = "--override",
+              paramLabel = "REFUSAL",
+              split = ",",
+              description =
+                  "later_output or predates_upgrade: run such events too. Check first that no later output includes their work.")
+          @Nullable List<String> overrides)
+      throws IOException {
+    options.runAction(
+        AdminClient.BulkAction.RERUN,
+        options.selection.toSelection().withOverrides(overrides == null ? List.of() : overrides));
   }
 
   private static void printProcessor(Output output, JsonNode processor) {

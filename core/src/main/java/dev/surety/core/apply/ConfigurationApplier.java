@@ -62,6 +62,17 @@ public final class ConfigurationApplier {
             configuration.getRolledBackProcessorsList(),
             state.isApplying(Rule.ROLLED_BACK_TYPES),
             state.isApplying(Rule.DECLARED_STATE_CHANGES));
+    if (state.isApplying(Rule.ADDED_TYPES)) {
+      deployments =
+          DeploymentRules.recordReplacedTypes(
+              state.getDeployments(),
+              deployments,
+              old.getProcessorsList(),
+              configuration.getProcessorsList());
+    }
+    if (state.isApplying(Rule.PAUSE_COUNTS)) {
+      deployments = DeploymentRules.countPauses(deployments, old, configuration);
+    }
     if (!state.hasCommitted(Rule.BUILD_IDS)
         && Rule.BUILD_IDS.holdsAt(configuration.getFeatureVersion())) {
       deployments = UpgradeBuilds.awaitBuilds(deployments, old.getProcessorsCount());

@@ -1,5 +1,7 @@
 package dev.surety.core.checkpoint;
 
+import dev.surety.core.state.AddedTypes;
+import dev.surety.core.rerun.OutputChecks;
 import dev.surety.core.obligation.ObligationWriter;
 import dev.surety.core.processor.EventOutputs;
 import dev.surety.core.processor.StateChanges;
@@ -104,7 +106,7 @@ public final class CheckpointApplier {
     }
     List<EventOutput> firstRunOutputs = new ArrayList<>(commit.getOutputsCount());
     for (EventOutput output : commit.getOutputsList()) {
-      if (output.getSourceOffset() >= checkpoint.getRebuildUntilOffset() && !isKeyScan) {
+      if (!isKeyScan && isFirstRun(stream, checkpoint, output.getSourceOffset())) {
         firstRunOutputs.add(output);
       }
     }
@@ -127,6 +129,10 @@ public final class CheckpointApplier {
     } else if (stream.state.isApplying(Rule.STATE_WRITERS)) {
       StateWriters.recordCommit(stream.state, checkpoint, result, revision, changes);
     }
+    if (stream.state.isApplying(Rule.LATER_OUTPUTS)) {
+      OutputChecks.recordFirstRuns(stream, result, firstRunOutputs);
+    }
+    AddedTypes.removePassedRanges(result);
     stream.setCheckpoint(result);
     if (checkpoint.hasRerunVersion() && !stream.state.needsRebuild(checkpoint)) {
       RerunApplier.applyCommit(stream, checkpoint, commit);
@@ -141,6 +147,14 @@ public final class CheckpointApplier {
       recordUndeclaredEvents(stream, checkpoint.getProcessorId(), commit.getUndeclaredEvents());
     }
     return CommandResult.APPLIED;
+  }
+
+  private static boolean isFirstRun(StreamWriter stream, Checkpoint checkpoint, long offset) {
+    return offset >= checkpoint.getRebuildUntilOffset()
+        && (checkpoint.getBacklogTypesCount() == 0
+            || AddedTypes.getTreatment(
+                    checkpoint, offset, stream.state.log.getStoredRecord(stream.keys, offset))
+                == AddedTypes.Treatment.RUN);
   }
 
   private static void recordUndeclaredEvents(
@@ -220,6 +234,7 @@ public final class CheckpointApplier {
               : RestoreRecords.createEmittedRecord(
                   stream, processorId, output.getSourceOffset(), source);
       EmitChains.setRoot(stream, emitted, output.getSourceOffset(), source);
+      emitted.setEmitCounted(stream.state.isApplying(Rule.LATER_OUTPUTS));
       stream.appendRecord(emitted.setOriginTimeMs(sourceTimeMs).setEvent(event).build());
     }
     applyTimerChanges(stream, commit, output, source, ids, trace);
@@ -235,10 +250,7 @@ public final class CheckpointApplier {
     String processorId = commit.getCondition().getProcessorId();
     for (int index = 0; index < output.getTimerChangesCount(); index++) {
       TimerChange change = output.getTimerChanges(index);
-      TimerOrigin.Builder origin =
-          TimerOrigin.newBuilder()
-              .setProcessorVersion(commit.getProcessorVersion())
-              .setSourceOffset(output.getSourceOffset());
+      TimerOrigin.Builder origin = EventOutputs.createTimerOrigin(commit, output);
       if (stream.state.isApplying(Rule.BUILD_IDS)) {
         origin.setBuildId(commit.getBuildId());
       } else {

@@ -1,5 +1,7 @@
 package dev.surety.core.checkpoint;
 
+import dev.surety.protocol.Rollouts;
+import dev.surety.core.state.PartitionState;
 import dev.surety.core.processor.Failures;
 import dev.surety.core.processor.RegistrationBounds;
 import dev.surety.core.processor.StateRebuilds;
@@ -31,7 +33,7 @@ public final class FailureApplier {
       return UnnamedFailures.applyFailure(stream, command);
     }
     Checkpoint checkpoint = stream.findCheckpoint(command.getCondition());
-    if (checkpoint == null || isDecided(stream, checkpoint, command)) {
+    if (checkpoint == null || isBarred(stream.state, checkpoint, command.getProcessorVersion()) || isDecided(stream, checkpoint, command)) {
       return CommandResult.STALE;
     }
     ProcessorFailure previous = checkpoint.getFailure();
@@ -67,6 +69,9 @@ public final class FailureApplier {
         isSameCause && previous.getProcessorVersion() == command.getProcessorVersion()
             ? Failures.getId(previous)
             : Failures.computeId(stream.keys.getStream(), failure.build()));
+    failure.setReplay(
+        FailureDecisions.discardsState(
+            stream.state, checkpoint.toBuilder().setFailure(failure).build()));
     stream.setCheckpoint(checkpoint.toBuilder().setFailure(failure));
     boolean parks = failureCount == MAX_FAILURE_COUNT || command.getPermanent();
     RolloutCounters.countFailure(
@@ -80,6 +85,12 @@ public final class FailureApplier {
       stream.appendRecord(stream.createRecord().setProcessorParked(parked).build());
     }
     return CommandResult.APPLIED;
+  }
+
+  /** Whether an abort forbids {@code version} to record a failure or to reset the state. */
+  static boolean isBarred(PartitionState state, Checkpoint checkpoint, int version) {
+    return state.isApplying(Rule.ROLLOUT_CHECKS)
+        && Rollouts.isBarred(state.getConfiguration(), checkpoint.getProcessorId(), version);
   }
 
   /**

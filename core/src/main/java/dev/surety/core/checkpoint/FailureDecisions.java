@@ -1,5 +1,9 @@
 package dev.surety.core.checkpoint;
 
+import dev.surety.core.processor.DroppedFields;
+import dev.surety.protocol.Rollouts;
+import dev.surety.protocol.Rollout;
+import dev.surety.protocol.Rule;
 import dev.surety.core.processor.Failures;
 import dev.surety.core.processor.StateRebuilds;
 import dev.surety.core.processor.TrimmedHistory;
@@ -35,25 +39,35 @@ public final class FailureDecisions {
       return "failure_id: is required, because a decision on the reason %s is about a rebuild. Read the failure, and pass its id"
           .formatted(reasonName);
     }
+    if (event.getFailureId() == 0 && skips && discardsState(state, checkpoint)) {
+      return "failure_id: is required, because the event was already processed, and a skip leaves it out of the rebuilt state."
+          + " That can repeat an effect which the state had recorded. Deploy a fix, or pass the failure's id";
+    }
     if (event.getDeliversTimer()) {
       return reason == FailureReason.FAILURE_REASON_UNDECLARED_TIMER
           ? null
           : "reason: expected undeclared_timer, actual " + reasonName;
     }
-    ProcessorDefinition processor = state.getProcessor(checkpoint.getProcessorId());
     return switch (reason) {
       case FAILURE_REASON_LOWER_STATE_VERSION ->
           "The state has a lower stateVersion. Deploy code that declares onStateVersionChange";
       case FAILURE_REASON_HIGHER_STATE_VERSION,
           FAILURE_REASON_UNFINISHED_REBUILD,
           FAILURE_REASON_STATE_REBUILT ->
-          findRebuildRefusal(processor, checkpoint, skips);
+          findRebuildRefusal(state, checkpoint, skips);
       case FAILURE_REASON_HISTORY_TRIMMED ->
           skips || StateRebuilds.isOnlyRequested(checkpoint)
               ? null
               : "A retry cannot bring back trimmed records. " + failure.getError();
       default -> null;
     };
+  }
+
+  /** Whether a skip of the parked event removes it from a state that had included it. */
+  public static boolean discardsState(PartitionState state, Checkpoint checkpoint) {
+    return state.hasCommitted(Rule.REPLAY_SKIPS)
+        && state.isApplying(Rule.REPLAY_SKIPS)
+        && Failures.isReplay(checkpoint);
   }
 
   /** Requires that {@link #findRefusal} returns null. Returns the name of the action. */
@@ -68,6 +82,9 @@ public final class FailureDecisions {
           FAILURE_REASON_UNFINISHED_REBUILD,
           FAILURE_REASON_STATE_REBUILT -> {
         action += "_rebuild";
+        if (failure.getReason() == FailureReason.FAILURE_REASON_STATE_REBUILT) {
+          DroppedFields.clearFields(stream, result);
+        }
         if (!skips) {
           requestRebuild(result, checkpoint);
         } else if (failure.getReason() == FailureReason.FAILURE_REASON_UNFINISHED_REBUILD) {
@@ -96,6 +113,7 @@ public final class FailureDecisions {
           action = "deliver_timer";
           releaseTimer(stream.state, result, failure);
         } else if (skips) {
+          action = discardsState(stream.state, checkpoint) ? "skip_replay" : action;
           skipEvent(stream, checkpoint, result, offset);
         } else {
           new EmitChains(stream).resetCount(offset);
@@ -107,10 +125,16 @@ public final class FailureDecisions {
   }
 
   private static @Nullable String findRebuildRefusal(
-      ProcessorDefinition processor, Checkpoint checkpoint, boolean skips) {
+      PartitionState state, Checkpoint checkpoint, boolean skips) {
+    ProcessorDefinition processor = state.getProcessor(checkpoint.getProcessorId());
     ProcessorFailure failure = checkpoint.getFailure();
     FailureReason reason = Failures.getReason(failure);
-    if (failure.getProcessorVersion() != processor.getVersion()) {
+    Rollout rollout = Rollouts.findRollout(state.getConfiguration(), processor.getId());
+    boolean isCanary =
+        state.isApplying(Rule.ROLLOUT_CHECKS)
+            && rollout != null
+            && rollout.getVersion() == failure.getProcessorVersion();
+    if (failure.getProcessorVersion() != processor.getVersion() && !isCanary) {
       return "Version %d has replaced version %d, which parked the stream. Wait until it has run there"
           .formatted(processor.getVersion(), failure.getProcessorVersion());
     }
@@ -123,7 +147,8 @@ public final class FailureDecisions {
               + failure.getError()
           : null;
     }
-    return Declarations.allowsRebuild(processor) || hasLostState
+    // Only its worker has a canary's declaration. Without REBUILD, it parks before any reset.
+    return Declarations.allowsRebuild(processor) || hasLostState || isCanary
         ? null
         : ("A retry rebuilds the state, and version %d does not declare onStateVersionChange = REBUILD."
                 + " Deploy a build that declares it, if the state depends only on the stream's events")
@@ -156,7 +181,11 @@ public final class FailureDecisions {
 
   private static void skipEvent(
       StreamWriter stream, Checkpoint checkpoint, Checkpoint.Builder result, long offset) {
-    result.addSkippedOffsets(offset);
+    if (discardsState(stream.state, checkpoint)) {
+      result.addSkippedReplayOffsets(offset).setOmissionCount(checkpoint.getOmissionCount() + 1);
+    } else {
+      result.addSkippedOffsets(offset);
+    }
     if (checkpoint.hasRerunVersion()) {
       RerunApplier.unmarkEvent(stream, checkpoint.getProcessorId(), offset);
     }

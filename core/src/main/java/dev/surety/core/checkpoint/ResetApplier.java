@@ -1,5 +1,6 @@
 package dev.surety.core.checkpoint;
 
+import dev.surety.core.state.AddedTypes;
 import dev.surety.core.processor.StateRebuilds;
 import dev.surety.core.processor.TrimmedHistory;
 import dev.surety.core.replay.StateWriters;
@@ -25,6 +26,7 @@ public final class ResetApplier {
     Checkpoint checkpoint = stream.findCheckpoint(command.getCondition());
     if (checkpoint == null
         || checkpoint.hasUnmergedChanges()
+        || FailureApplier.isBarred(stream.state, checkpoint, command.getProcessorVersion())
         || !isDue(stream.state, checkpoint)
         || TrimmedHistory.preventsRebuild(stream.state, stream.keys, checkpoint.getProcessorId())) {
       return CommandResult.STALE;
@@ -57,11 +59,12 @@ public final class ResetApplier {
           .setCursor(startOffset)
           .setStateVersion(stream.state.getProcessor(processorId).getStateVersion())
           .setRebuildUntilOffset(CheckpointPhases.getProcessedEndOffset(checkpoint));
+      AddedTypes.recordRebuild(result);
     }
     Supplier<List<StateEntry>> removedEntries =
         () -> listRemovedEntries(stream, checkpoint, command);
     if (stream.state.isApplying(Rule.BUILD_IDS)) {
-      StateRebuilds.recordReset(stream.state, checkpoint, result, command, removedEntries);
+      StateRebuilds.recordReset(stream, checkpoint, result, command, removedEntries);
     } else if (stream.state.isApplying(Rule.STATE_WRITERS)) {
       StateWriters.recordReset(
           stream.state,

@@ -1,5 +1,6 @@
 package dev.surety.core.dispatch;
 
+import dev.surety.core.state.AddedTypes;
 import dev.surety.core.processor.Build;
 import dev.surety.core.processor.RegistrationBounds;
 import dev.surety.core.processor.TimerOwnership;
@@ -108,6 +109,12 @@ final class DeliveryReader {
       for (StreamRecord record :
           state.log.getRecords(keys, offset, pageEndOffset, MAX_READ_BYTES - readBytes)) {
         readBytes += record.getSerializedSize();
+        AddedTypes.Treatment treatment = AddedTypes.getTreatment(checkpoint, offset, record);
+        if (treatment == AddedTypes.Treatment.OMIT
+            || (treatment == AddedTypes.Treatment.REPLAY && !EventFilter.matches(processor, record))) {
+          offset++;
+          continue;
+        }
         if (EventFilter.matches(processor, record)) {
           if (rerun.dependsOnCommit(record)) {
             return new Range(offset, undeclaredEvents, null);
@@ -120,8 +127,11 @@ final class DeliveryReader {
             if (!record.hasTimerFired()
                 || TimerOwnership.acceptsTimer(
                     state, checkpoint, build, offset, record.getTimerFired())) {
+              DeliveredEvent.Builder event = createEvent(state, keys, offset, record);
               delivery.addEvents(
-                  createEvent(state, keys, offset, record).setRerun(rerun.requiresOutput(offset)));
+                  treatment == AddedTypes.Treatment.REPLAY
+                      ? event.setImported(true).clearKeepsTimers()
+                      : event.setRerun(rerun.requiresOutput(offset)));
             } else if (rerun.isFirstRun(offset)
                 || !TimerOwnership.excludesTimer(
                     build.definition(), record.getTimerFired().getName())) {

@@ -31,6 +31,7 @@ public final class Dispatcher {
   private final HostTable hosts;
   private final StateMerger merger;
   private final DeliveryTracker deliveries;
+  private final RebuildDelays rebuildDelays;
   private final HostScheduler scheduler;
   private final RunningProcessorReporter reporter;
 
@@ -51,10 +52,11 @@ public final class Dispatcher {
     state = context.state();
     hosts = new HostTable(context);
     merger = new StateMerger(context);
+    rebuildDelays = new RebuildDelays(context, hosts);
     deliveries =
         new DeliveryTracker(context, hosts, new ResultCommitter(hosts, merger, onCommitSubmitted));
     scheduler =
-        new HostScheduler(context, hosts, new HostSteps(context, hosts, deliveries), merger);
+        new HostScheduler(context, hosts, new HostSteps(context, hosts, deliveries, rebuildDelays), merger);
     reporter = new RunningProcessorReporter(context, () -> selectionConfiguration = null);
   }
 
@@ -98,6 +100,15 @@ public final class Dispatcher {
   /** Removes the parked hosts of an erased stream. The others find no checkpoint in their turn. */
   public void reviewParkedHosts(String stream) {
     List.copyOf(hosts.queues).forEach(queue -> reviewParkedHost(stream, queue.processorId));
+  }
+
+  /** Starts no rebuild of one host until {@link #endRebuildDelay}, or for a few seconds. */
+  public void delayRebuild(String stream, String processorId) {
+    rebuildDelays.startDelay(new Host.Id(stream, processorId));
+  }
+
+  public void endRebuildDelay(String stream, String processorId) {
+    rebuildDelays.endDelay(new Host.Id(stream, processorId));
   }
 
   /** Starts nothing more for one host until {@link #resumePausedHost}. */

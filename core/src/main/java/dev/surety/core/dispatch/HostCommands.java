@@ -21,6 +21,8 @@ record HostCommands(PartitionState state) {
         .setProcessorId(checkpoint.getProcessorId())
         .setCursor(checkpoint.getCursor())
         .setEpoch(checkpoint.getEpoch())
+        .setOmissionCount(checkpoint.getOmissionCount())
+        .setPauseCount(state.getDeployment(checkpoint.getProcessorId()).getPauseCount())
         .setHandoverGeneration(
             state.getDeployment(checkpoint.getProcessorId()).getHandoverGeneration())
         .build();

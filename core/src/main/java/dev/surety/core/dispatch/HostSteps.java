@@ -29,12 +29,14 @@ final class HostSteps {
   private final PartitionState state;
   private final HostTable hosts;
   private final DeliveryTracker deliveries;
+  private final RebuildDelays rebuildDelays;
   private final HostCommands commands;
 
   /** Starts at a random value, so that no two leaders use the same epoch. */
   private long nextEpoch;
 
-  HostSteps(LeaderContext context, HostTable hosts, DeliveryTracker deliveries) {
+  HostSteps(LeaderContext context, HostTable hosts, DeliveryTracker deliveries, RebuildDelays rebuildDelays) {
+    this.rebuildDelays = rebuildDelays;
     this.context = context;
     this.hosts = hosts;
     this.deliveries = deliveries;
@@ -175,6 +177,11 @@ final class HostSteps {
   }
 
   private long startRebuild(Host host, Checkpoint checkpoint, Build build) {
+    if (rebuildDelays.isDelayed(host.id)) {
+      host.stateLoad = null;
+      host.queue.addDeferredHost(host);
+      return 0;
+    }
     if (!DeliveryReader.searchStartOffset(state, host.createKeys(), checkpoint, host)) {
       hosts.resumeHost(host);
       return RECORD_BUDGET;

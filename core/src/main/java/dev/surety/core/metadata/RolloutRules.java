@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Starts, changes and ends the rollout of one version to a share of a processor's streams.
  *
- * <p>Until the rollout ends, the registered version does not change, and no other new version gets
+ * <p>Until the rollout ends, only a rollback or its undo changes the registered version, and no other new version gets
  * events. Only a new rollout lifts the bar on an aborted version.
  */
 final class RolloutRules {
@@ -56,24 +56,27 @@ final class RolloutRules {
 
   /** The ordinary rules then register the highest version that has a worker. */
   static void promoteRollout(ClusterConfiguration.Builder configuration, String id) {
-    requireProcessor(configuration, id);
+    ProcessorDefinition registered = requireProcessor(configuration, id);
     Rollout rollout = Rollouts.findRollout(configuration, id);
     if (rollout != null) {
       removeRollout(configuration, id);
       configuration.addPromotedRollouts(rollout);
-    } else if (findPromoted(configuration, id) == null) {
+    } else if (findCurrentPromotion(configuration, registered) == null) {
       throw MetadataRules.createConflict("Processor '" + id + "' has no rollout");
     }
   }
 
   /** A repeat succeeds, because only a reply says that every partition has barred the version. */
   static void abortRollout(ClusterConfiguration.Builder configuration, String id) {
-    requireProcessor(configuration, id);
+    ProcessorDefinition registered = requireProcessor(configuration, id);
     Rollout rollout = Rollouts.findRollout(configuration, id);
-    Rollout promoted = findPromoted(configuration, id);
+    Rollout promoted = findCurrentPromotion(configuration, registered);
     if (rollout != null) {
       removeRollout(configuration, id);
-      configuration.addAbortedRollouts(rollout);
+      configuration.addAbortedRollouts(
+          checksRepeats(configuration)
+              ? rollout.toBuilder().setRegisteredVersion(registered.getVersion()).build()
+              : rollout);
       if (configuration.getAbortedRolloutsCount() > MAX_ABORTED_COUNT) {
         configuration.removeAbortedRollouts(0);
       }
@@ -83,6 +86,10 @@ final class RolloutRules {
               .formatted(promoted.getVersion(), id));
     } else if (Rollouts.listBarredVersions(configuration, id).isEmpty()) {
       throw MetadataRules.createConflict("Processor '" + id + "' has no rollout");
+    } else if (checksRepeats(configuration) && !isRepeatedAbort(configuration, registered)) {
+      throw MetadataRules.createConflict(
+          "Processor '%s' has no rollout, and version %d takes every stream. To stop it, pause the processor"
+              .formatted(id, registered.getVersion()));
     }
   }
 
@@ -97,6 +104,32 @@ final class RolloutRules {
       configuration.removePromotedRollouts(
           configuration.getPromotedRolloutsList().indexOf(promoted));
     }
+  }
+
+  /** Whether no higher version was registered since the processor's last abort. */
+  private static boolean isRepeatedAbort(
+      ClusterConfiguration.Builder configuration, ProcessorDefinition registered) {
+    Rollout aborted = Rollouts.findLastAbort(configuration, registered.getId());
+    return aborted != null
+        && registered.getVersion()
+            <= (aborted.hasRegisteredVersion()
+                ? aborted.getRegisteredVersion()
+                : aborted.getVersion());
+  }
+
+  /** Returns null also if a higher version has replaced the promoted one. */
+  private static @Nullable Rollout findCurrentPromotion(
+      ClusterConfiguration.Builder configuration, ProcessorDefinition registered) {
+    Rollout promoted = findPromoted(configuration, registered.getId());
+    return promoted != null
+            && checksRepeats(configuration)
+            && promoted.getVersion() < registered.getVersion()
+        ? null
+        : promoted;
+  }
+
+  private static boolean checksRepeats(ClusterConfiguration.Builder configuration) {
+    return Rule.ROLLOUT_CHECKS.holdsAt(configuration.getFeatureVersion());
   }
 
   private static @Nullable Rollout findPromoted(

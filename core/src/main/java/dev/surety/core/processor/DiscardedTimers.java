@@ -10,7 +10,7 @@ import dev.surety.protocol.PendingTimer;
 import dev.surety.protocol.TimerReference;
 
 /**
- * The timers that imported events would have left pending. They never fire, and are stored so that
+ * The timers that imported events and reruns would have left pending. They never fire, and are stored so that
  * an import can report them and an operator can restore them. Any later change of a timer with the
  * same name removes the entry.
  *

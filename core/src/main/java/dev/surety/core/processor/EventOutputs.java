@@ -1,5 +1,6 @@
 package dev.surety.core.processor;
 
+import dev.surety.protocol.TimerOrigin;
 import dev.surety.core.record.TraceContexts;
 import dev.surety.core.state.DerivedIds;
 import dev.surety.core.state.StreamWriter;
@@ -21,6 +22,12 @@ public final class EventOutputs {
           TraceContexts.getContext(source), commit, output.getSourceOffset());
     }
     return source.hasEvent() ? TraceContexts.getContext(source) : TraceContext.getDefaultInstance();
+  }
+
+  public static TimerOrigin.Builder createTimerOrigin(Commit commit, EventOutput output) {
+    return TimerOrigin.newBuilder()
+        .setProcessorVersion(commit.getProcessorVersion())
+        .setSourceOffset(output.getSourceOffset());
   }
 
   public static ObligationRecorded.Builder createObligation(

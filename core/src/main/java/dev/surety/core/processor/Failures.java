@@ -73,6 +73,15 @@ public final class Failures {
     };
   }
 
+  /** Whether the code has failed in a rebuild, at an event that the previous state included. */
+  public static boolean isReplay(Checkpoint checkpoint) {
+    long offset = checkpoint.getFailure().getEventOffset();
+    return checkpoint.hasFailure()
+        && !decidesRebuild(getReason(checkpoint.getFailure()))
+        && offset < checkpoint.getRebuildUntilOffset()
+        && !checkpoint.getSkippedOffsetsList().contains(offset);
+  }
+
   /** Whether the checkpoint has a failure that lists the build. */
   public static boolean listsBuild(
       PartitionState state, Checkpoint checkpoint, int version, long buildId) {

@@ -1,5 +1,6 @@
 package dev.surety.core.processor;
 
+import dev.surety.protocol.Rule;
 import dev.surety.core.replay.Builds;
 import dev.surety.core.state.PartitionState;
 import dev.surety.core.state.StateHashes;
@@ -53,15 +54,23 @@ public final class StateRebuilds {
   }
 
   public static void recordReset(
-      PartitionState state,
+      StreamWriter stream,
       Checkpoint previous,
       Checkpoint.Builder result,
       ResetState command,
       Supplier<List<StateEntry>> removedEntries) {
+    PartitionState state = stream.state;
+    if (state.isApplying(Rule.DROPPED_FIELDS)) {
+      DroppedFields.recordReset(
+          stream, previous, result, command.hasPartialBytes(), removedEntries);
+    }
+    if (previous.getRebuildingBuildId() != command.getBuildId()) {
+      result.clearSkippedReplayOffsets();
+    }
     keepState(result);
     assignRebuild(state, previous, result, command.getProcessorVersion(), command.getBuildId());
     if (getLastRebuilderId(previous) != command.getBuildId()) {
-      if (result.hasRebuildAtVersion() && isComparable(state, previous)) {
+      if ((result.hasRebuildAtVersion() || result.getHasStateFields()) && isComparable(state, previous)) {
         result.setRerunStateDifference(previous.getRerunStateDifference());
       } else {
         result.clearRerunStateDifference();
@@ -113,6 +122,13 @@ public final class StateRebuilds {
         && checkpoint.getRerunStateDifference() == 0
         && checkpoint.getCursor() == checkpoint.getRebuildUntilOffset()) {
       keepState(result);
+    }
+    result.clearSkippedReplayOffsets();
+    if (DroppedFields.finishRebuild(stream, checkpoint, result)) {
+      result
+          .setRebuildAtVersion(0)
+          .clearRebuildAtBuildNumber()
+          .setRebuiltByBuildId(checkpoint.getRebuildingBuildId());
     }
     if (checkpoint.getStateBytes() > 0) {
       addWriter(
@@ -175,7 +191,7 @@ public final class StateRebuilds {
             == state.getProcessor(checkpoint.getProcessorId()).getStateVersion();
   }
 
-  private static boolean hasWholeState(Checkpoint checkpoint) {
+  static boolean hasWholeState(Checkpoint checkpoint) {
     return checkpoint.getRebuildingBuildId() == 0
         && checkpoint.getCursor() >= checkpoint.getRebuildUntilOffset()
         && checkpoint.getRerunPhase() == RerunPhase.RERUN_PHASE_INITIAL;

@@ -36,24 +36,7 @@ public final class TimerApplier {
     }
     DiscardedTimers.removeTimer(stream, processorId, change.getName());
     if (change.hasDueAtMs()) {
-      PendingTimer.Builder builder =
-          PendingTimer.newBuilder()
-              .setDueAtMs(change.getDueAtMs())
-              .setDueAtRoundingNs(change.getDueAtRoundingNs())
-              .setDataJson(change.getDataJson())
-              .setEventId(eventId)
-              .setRecoveryCount(source.getRecoveryCount())
-              .setWithheldDepth(source.getWithheldDepth());
-      if (RestoredDoubts.mayRepeatWork(stream.state, source.getRecoveryCount())) {
-        builder.setForgottenTime(
-            RestoreAttempts.boundTimer(source, change.getDueAtMs() - stream.nowMs));
-      }
-      if (stream.state.isApplying(Rule.TIMER_ORIGINS)) {
-        builder.setOrigin(origin);
-      }
-      if (!trace.getTraceparent().isEmpty() && stream.state.isApplying(Rule.TRACE_CONTEXTS)) {
-        builder.setTrace(trace);
-      }
+      PendingTimer.Builder builder = createTimer(stream, change, eventId, origin, trace, source);
       // The system that exported the history may have fired it already.
       boolean isOverdue = source.getImported() && change.getDueAtMs() <= source.getTimeMs();
       if (!isDiscarded && !isOverdue) {
@@ -65,6 +48,27 @@ public final class TimerApplier {
             stream, processorId, change.getName(), builder.setOverdueAtImport(isOverdue).build());
       }
     }
+  }
+
+  /**
+   * Applies {@code change} only to the discarded timers. Returns whether a timer with its name is
+   * pending.
+   */
+  public static boolean discardChange(
+      StreamWriter stream,
+      String processorId,
+      TimerChange change,
+      String eventId,
+      TimerOrigin origin,
+      TraceContext trace,
+      StreamRecord source) {
+    DiscardedTimers.removeTimer(stream, processorId, change.getName());
+    if (change.hasDueAtMs()) {
+      PendingTimer timer = createTimer(stream, change, eventId, origin, trace, source).build();
+      DiscardedTimers.addTimer(stream, processorId, change.getName(), timer);
+    }
+    Key key = stream.keys.createKey(Table.TIMERS, processorId, change.getName());
+    return stream.store.get(key, PendingTimer.parser()) != null;
   }
 
   public static CommandResult applyFire(StreamWriter stream, FireTimer command) {
@@ -145,6 +149,34 @@ public final class TimerApplier {
         stream.keys.createKey(Table.TIMERS, reference.getProcessorId(), reference.getName()),
         timer.toBuilder().clearOverdueAtImport().build());
     return true;
+  }
+
+  private static PendingTimer.Builder createTimer(
+      StreamWriter stream,
+      TimerChange change,
+      String eventId,
+      TimerOrigin origin,
+      TraceContext trace,
+      StreamRecord source) {
+    PendingTimer.Builder builder =
+        PendingTimer.newBuilder()
+            .setDueAtMs(change.getDueAtMs())
+            .setDueAtRoundingNs(change.getDueAtRoundingNs())
+            .setDataJson(change.getDataJson())
+            .setEventId(eventId)
+            .setRecoveryCount(source.getRecoveryCount())
+            .setWithheldDepth(source.getWithheldDepth());
+    if (RestoredDoubts.mayRepeatWork(stream.state, source.getRecoveryCount())) {
+      builder.setForgottenTime(
+          RestoreAttempts.boundTimer(source, change.getDueAtMs() - stream.nowMs));
+    }
+    if (stream.state.isApplying(Rule.TIMER_ORIGINS)) {
+      builder.setOrigin(origin);
+    }
+    if (!trace.getTraceparent().isEmpty() && stream.state.isApplying(Rule.TRACE_CONTEXTS)) {
+      builder.setTrace(trace);
+    }
+    return builder;
   }
 
   private static void insertTimer(StreamWriter stream, Key key, PendingTimer timer) {

@@ -220,7 +220,7 @@ final class BulkOperation {
     FailureReason reason = Failures.getReason(failure);
     boolean hasFailureIds = state.hasCommitted(Rule.FAILURE_IDS);
     if (hasFailureIds
-        && Failures.decidesRebuild(reason)
+        && (Failures.decidesRebuild(reason) || (skips && FailureDecisions.discardsState(state, checkpoint)))
         && request.getSelector().getFailureReason() != reason) {
       item.setRefusal("needs_reason");
     } else if (hasFailureIds
@@ -246,11 +246,17 @@ final class BulkOperation {
   }
 
   private void submitRerun(
-      String stream, RequestRerun.Builder rerun, List<BulkItem.Builder> items) {
+      String stream, RequestRerun.Builder rerun, List<BulkItem.Builder> items, boolean isLastPage) {
+    if (rerun.getStartsRebuild() && !request.getDryRun() && !isLastPage) {
+      dispatcher.delayRebuild(stream, rerun.getProcessorId());
+    }
     rerun.setOperator(request.getOperator()).setComment(request.getComment());
     submitCommand(
         Command.newBuilder().setStream(stream).setRequestRerun(rerun),
         result -> {
+          if (isLastPage) {
+            dispatcher.endRebuildDelay(stream, rerun.getProcessorId());
+          }
           Set<Long> markedOffsets =
               result instanceof CommandResult.Applied applied
                   ? Set.copyOf(applied.offsets())

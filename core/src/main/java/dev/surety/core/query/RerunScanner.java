@@ -1,5 +1,6 @@
 package dev.surety.core.query;
 
+import dev.surety.core.rerun.LaterOutputs;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.surety.core.processor.RegistrationBounds;
 import dev.surety.core.processor.TrimmedHistory;
@@ -36,17 +37,21 @@ import org.jspecify.annotations.Nullable;
 final class RerunScanner {
   /** Receives one stream's command, and the page's items for its events. */
   interface Submitter {
-    void submitRerun(String stream, RequestRerun.Builder rerun, List<BulkItem.Builder> items);
+    void submitRerun(String stream, RequestRerun.Builder rerun, List<BulkItem.Builder> items, boolean isLastPage);
   }
 
   private static final int MAX_STREAM_COUNT = 128;
   private static final int MAX_RECORD_COUNT = 4096;
 
-  /** One event's obligations are separated by at most the outcome of a superseded one. */
-  private static final int MAX_OBLIGATION_DISTANCE = 2;
+  /**
+   * One event's obligations are separated only by a few outcomes and notes. This bounds the search
+   * after its last one, which any number of those can follow.
+   */
+  private static final int MAX_OBLIGATION_DISTANCE = 256;
 
   private final PartitionState state;
   private final Selector selector;
+  private final List<String> overrides;
   private final ProcessorDefinition processor;
   private final int limit;
   private final BulkPage.Builder page;
@@ -72,6 +77,7 @@ final class RerunScanner {
     this.page = page;
     this.submitter = submitter;
     selector = request.getSelector();
+    overrides = request.getOverridesList();
     processor = state.getProcessor(selector.getProcessorId());
     try {
       position = RerunPosition.newBuilder().mergeFrom(request.getPageToken());
@@ -82,6 +88,9 @@ final class RerunScanner {
 
   /** Returns why the request cannot continue with this page, or null. */
   @Nullable String findConflict() {
+    if (!overrides.isEmpty() && !state.hasCommitted(Rule.LATER_OUTPUTS)) {
+      return "override: needs feature version 4. Upgrade every node";
+    }
     if (state.hasCommitted(Rule.DECLARED_STATE_CHANGES) && !Declarations.allowsRebuild(processor)) {
       return ("A rerun rebuilds the state, and version %d of '%s' does not declare onStateVersionChange = REBUILD."
               + " Deploy code that declares it, if the state depends only on the stream's events")
@@ -131,7 +140,7 @@ final class RerunScanner {
   private boolean scanStream(StreamKeys keys) {
     var rules = new RerunRules(state, keys.getStream(), processor.getId());
     if (TrimmedHistory.preventsRebuild(state, keys, processor.getId())) {
-      return refuseTrimmedStream(keys, rules.getEndOffset());
+      return refuseTrimmedStream(keys, rules);
     }
     Checkpoint checkpoint = state.findCheckpoint(keys, processor.getId());
     long maxStartOffset =
@@ -153,32 +162,56 @@ final class RerunScanner {
             .setProcessorId(processor.getId())
             .setProcessorVersion(processor.getVersion());
     var unmarkedOutputs = new UnmarkedIndirectOutputs(state, keys, processor.getId());
+    LaterOutputs laterOutputs =
+        state.hasCommitted(Rule.LATER_OUTPUTS)
+            ? new LaterOutputs(
+                state,
+                keys,
+                processor.getId(),
+                position.getOutputSearchBuilder(),
+                recordOffset -> readRecord(keys, recordOffset), this::mayBeSelected)
+            : null;
     List<BulkItem.Builder> items = new ArrayList<>();
     long offset = position.getEventOffset();
     for (; offset < endOffset && !isPageFull(); offset++) {
       StreamRecord record = readRecord(keys, offset);
-      if (!isSelected(record)) {
+      if (!mayBeSelected(record)) {
         continue;
-      }
-      boolean predatesMarks = unmarkedOutputs.predatesMarks(record);
-      if (predatesMarks && !searchUnmarkedOutput(unmarkedOutputs, offset, nextOffset)) {
-        break;
       }
       RerunEvent event = joinObligations(keys, offset, nextOffset);
       if (event == null) {
         break;
       }
-      BulkItem.Builder item = page.addItemsBuilder().setStream(keys.getStream()).setOffset(offset);
+      if (!isSelected(record) && !hasSelectedObligation(keys, rules, event)) {
+        continue;
+      }
+      boolean predatesMarks = unmarkedOutputs.predatesMarks(record);
+      if (predatesMarks && !searchUnmarkedOutput(unmarkedOutputs, offset, nextOffset)) {
+        undoJoin(event);
+        break;
+      }
       RerunRules.Refusal refusal = rules.findRefusal(event, processor.getVersion());
       if (refusal == null) {
         refusal = findUnmarkedFollowUp(keys, rules.listObligationOffsets(event));
       }
-      if (refusal == null && predatesMarks && offset < position.getUnmarkedOutputOffset()) {
-        refusal = new RerunRules.Refusal("predates_upgrade", -1);
+      if (refusal == null
+          && predatesMarks
+          && offset < position.getUnmarkedOutputOffset()
+          && !overrides.contains(RerunRules.PREDATES_UPGRADE)) {
+        refusal = new RerunRules.Refusal(RerunRules.PREDATES_UPGRADE, -1);
       }
       if (refusal == null && offset < maxStartOffset) {
         refusal = new RerunRules.Refusal("may_precede_registration", -1);
       }
+      if (refusal == null && laterOutputs != null) {
+        long causeOffset = laterOutputs.findCauseOffset(offset);
+        if (!laterOutputs.searchFrom(causeOffset, overrides, this::isPageFull)) {
+          undoJoin(event);
+          break;
+        }
+        refusal = laterOutputs.findRefusal(causeOffset, overrides);
+      }
+      BulkItem.Builder item = page.addItemsBuilder().setStream(keys.getStream()).setOffset(offset);
       if (refusal == null) {
         rerun.addEvents(event);
         items.add(item);
@@ -191,15 +224,32 @@ final class RerunScanner {
       }
     }
     position.setEventOffset(offset);
-    rerun.setStartsRebuild(offset >= endOffset && position.getHasMarks());
-    if (!items.isEmpty() || rerun.getStartsRebuild()) {
-      submitter.submitRerun(keys.getStream(), rerun, items);
+    boolean isLastPage = offset >= endOffset;
+    if (laterOutputs != null) {
+      rerun
+          .addAllOverrides(overrides)
+          .setOutputCheck(
+              position.getOutputSearch().getCheck().toBuilder()
+                  .setOverridden(overrides.contains(RerunRules.LATER_OUTPUT)));
     }
-    return offset >= endOffset;
+    // The next page may never be requested, and each accepted event must run.
+    rerun.setStartsRebuild(laterOutputs != null ? !items.isEmpty() : isLastPage && position.getHasMarks());
+    if (!items.isEmpty() || (isLastPage && position.getHasMarks())) {
+      submitter.submitRerun(keys.getStream(), rerun, items, isLastPage);
+    }
+    return isLastPage;
+  }
+
+  /** Lets the next page find the obligations of {@code event} again. */
+  private void undoJoin(RerunEvent event) {
+    if (event.getObligationOffsetsCount() > 0) {
+      position.setObligationOffset(event.getObligationOffsets(0));
+    }
   }
 
   /** Refuses each selected event, and adds one item for the trimmed ones that may be selected. */
-  private boolean refuseTrimmedStream(StreamKeys keys, long endOffset) {
+  private boolean refuseTrimmedStream(StreamKeys keys, RerunRules rules) {
+    long endOffset = rules.getEndOffset();
     StreamHead head = state.getHead(keys);
     long offset = Math.max(position.getEventOffset(), head.getFirstOffset());
     // An earlier page may have marked events, which now get no rebuild.
@@ -209,7 +259,15 @@ final class RerunScanner {
       addTrimmedItem(keys, head.getFirstOffset() - 1);
     }
     for (; offset < endOffset && !isPageFull(); offset++) {
-      if (isSelected(readRecord(keys, offset))) {
+      StreamRecord record = readRecord(keys, offset);
+      if (!mayBeSelected(record)) {
+        continue;
+      }
+      RerunEvent event = joinObligations(keys, offset, head.getNextOffset());
+      if (event == null) {
+        break;
+      }
+      if (isSelected(record) || hasSelectedObligation(keys, rules, event)) {
         addTrimmedItem(keys, offset);
       }
     }
@@ -225,9 +283,20 @@ final class RerunScanner {
   }
 
   private boolean isSelected(StreamRecord record) {
+    return mayBeSelected(record) && Selectors.matchesTime(selector, record.getTimeMs());
+  }
+
+  private boolean mayBeSelected(StreamRecord record) {
     return !record.getImported()
-        && Selectors.matchesTime(selector, record.getTimeMs())
+        && (!selector.hasUntilMs() || record.getTimeMs() < selector.getUntilMs())
         && EventFilter.matches(processor, record);
+  }
+
+  /** An event that waited has its obligations recorded long after its own time. */
+  private boolean hasSelectedObligation(StreamKeys keys, RerunRules rules, RerunEvent event) {
+    return rules.listObligationOffsets(event).stream()
+        .flatMap(firstOffset -> rules.listChainOffsets(firstOffset).stream())
+        .anyMatch(offset -> Selectors.matchesTime(selector, readRecord(keys, offset).getTimeMs()));
   }
 
   /**
@@ -297,8 +366,13 @@ final class RerunScanner {
     for (long offset = Math.max(position.getObligationOffset(), eventOffset + 1);
         offset < endOffset;
         offset++) {
-      long sourceOffset = getFirstRunSourceOffset(readRecord(keys, offset));
-      if (sourceOffset > eventOffset) {
+      StreamRecord record = readRecord(keys, offset);
+      long sourceOffset = getFirstRunSourceOffset(record);
+      if (sourceOffset > eventOffset
+          || (event.getObligationOffsetsCount() > 0
+              && sourceOffset != eventOffset
+              && !record.hasObligationSettled()
+              && !record.hasObligationNote())) {
         break;
       }
       position.setObligationOffset(offset + 1);

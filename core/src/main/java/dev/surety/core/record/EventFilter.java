@@ -33,6 +33,13 @@ public final class EventFilter {
         : matchesAnyPattern(processor.getEventTypesList(), record);
   }
 
+  /** Whether the registered declaration or an earlier one matches {@code record}. */
+  public static boolean wasDeclared(
+      ProcessorDefinition processor, ProcessorDeployment deployment, StreamRecord record) {
+    return matches(processor, record)
+        || matchesAnyPattern(deployment.getFormerEventTypesList(), record);
+  }
+
   /**
    * Whether a rolled-back version declares {@code record}. That excludes the records which parking
    * and skipping append, because each skip would otherwise park the stream again.

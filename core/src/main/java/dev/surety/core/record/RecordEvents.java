@@ -294,6 +294,7 @@ public final class RecordEvents {
     if (action.hasEventOffset()) {
       json.writeNumberField("event_offset", action.getEventOffset());
     }
+    writeUnlessEmpty(json, "override", String.join(",", action.getOverridesList()));
   }
 
   private static void writeId(JsonGenerator json, String field, String stream, long offset)

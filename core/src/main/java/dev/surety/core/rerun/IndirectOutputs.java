@@ -1,5 +1,8 @@
 package dev.surety.core.rerun;
 
+import org.jspecify.annotations.Nullable;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import dev.surety.core.record.EventFilter;
 import dev.surety.core.state.StreamKeys;
 import dev.surety.core.state.StreamWriter;
@@ -13,7 +16,6 @@ import dev.surety.protocol.StreamRecord;
 import dev.surety.protocol.TimerChange;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Collectors;
 
 /**
  * Remembers the emitted events and timers through which an event can have had an effect. A rerun
@@ -27,42 +29,65 @@ public final class IndirectOutputs {
         || !stream.state.isApplying(Rule.RERUN_TRACKING)) {
       return;
     }
-    IndirectOutput indirect =
-        IndirectOutput.newBuilder()
-            .addAllEventTypes(
-                output.getEmittedEventsList().stream()
-                    .filter(event -> isDeclared(stream, event))
-                    .map(Event::getType)
-                    .distinct()
-                    .toList())
-            .addAllTimerNames(listTimerNames(output))
-            .build();
-    if (indirect.getSerializedSize() > 0) {
-      stream.store.put(createKey(stream.keys, processorId, output.getSourceOffset()), indirect);
+    IndirectOutput.Builder indirect =
+        IndirectOutput.newBuilder().addAllTimerNames(listTimerNames(output));
+    if (stream.state.isApplying(Rule.LATER_OUTPUTS)) {
+      countEvents(output)
+          .forEach((type, count) -> indirect.addEventTypes(type).addEventCounts(count));
+    } else {
+      output.getEmittedEventsList().stream()
+          .filter(event -> isDeclared(stream, event))
+          .map(Event::getType)
+          .distinct()
+          .forEach(indirect::addEventTypes);
     }
+    if (indirect.getEventTypesCount() > 0 || indirect.getTimerNamesCount() > 0) {
+      stream.store.put(
+          createKey(stream.keys, processorId, output.getSourceOffset()), indirect.build());
+    }
+  }
+
+  static @Nullable IndirectOutput findOutput(StreamWriter stream, String processorId, long offset) {
+    return stream.store.get(createKey(stream.keys, processorId, offset), IndirectOutput.parser());
   }
 
   static void deleteOutput(StreamWriter stream, String processorId, long offset) {
-    Key key = createKey(stream.keys, processorId, offset);
-    if (stream.store.get(key, IndirectOutput.parser()) != null) {
-      stream.store.delete(key);
+    if (findOutput(stream, processorId, offset) != null) {
+      stream.store.delete(createKey(stream.keys, processorId, offset));
     }
   }
 
-  /** Whether {@code rerun} has obligations, and lacks an emitted type or timer of the first run. */
+  /** Whether {@code rerun} has obligations, and lacks an emitted event or timer of the first run. */
   static boolean mayRepeatEffect(StreamWriter stream, String processorId, EventOutput rerun) {
     IndirectOutput first =
         rerun.getObligationsCount() == 0
             ? null
-            : stream.store.get(
-                createKey(stream.keys, processorId, rerun.getSourceOffset()),
-                IndirectOutput.parser());
-    return first != null
-        && (!Set.copyOf(listTimerNames(rerun)).containsAll(first.getTimerNamesList())
-            || !rerun.getEmittedEventsList().stream()
-                .map(Event::getType)
-                .collect(Collectors.toSet())
-                .containsAll(first.getEventTypesList()));
+            : findOutput(stream, processorId, rerun.getSourceOffset());
+    if (first == null) {
+      return false;
+    }
+    Map<String, Integer> counts = countEvents(rerun);
+    return !Set.copyOf(listTimerNames(rerun)).containsAll(first.getTimerNamesList())
+        || getEventCounts(first).entrySet().stream()
+            .anyMatch(entry -> counts.getOrDefault(entry.getKey(), 0) < entry.getValue());
+  }
+
+  /** Returns the number of emitted events by type, in the order of each type's first event. */
+  static Map<String, Integer> countEvents(EventOutput output) {
+    Map<String, Integer> counts = new LinkedHashMap<>();
+    output.getEmittedEventsList().forEach(event -> counts.merge(event.getType(), 1, Integer::sum));
+    return counts;
+  }
+
+  /** Before feature version 4, each count is only a lower bound. */
+  static Map<String, Integer> getEventCounts(IndirectOutput output) {
+    Map<String, Integer> counts = new LinkedHashMap<>();
+    for (int index = 0; index < output.getEventTypesCount(); index++) {
+      counts.put(
+          output.getEventTypes(index),
+          output.getEventCountsCount() > 0 ? output.getEventCounts(index) : 1);
+    }
+    return counts;
   }
 
   private static boolean isDeclared(StreamWriter stream, Event event) {

@@ -47,6 +47,26 @@ public final class ReplacedOutcomes {
         .isReplaced(recorded, offset);
   }
 
+  /**
+   * Whether the processor does not get the replaced outcome {@code record}. Another one than the
+   * obligation's gets it only to rebuild a state that included it before the replacement.
+   */
+  static boolean isOmitted(
+      PartitionState state, StreamKeys keys, String processorId, long offset, StreamRecord record) {
+    if (isOutcomeOf(processorId, record)) {
+      return isReplaced(state, keys, record);
+    }
+    if (!state.hasCommitted(Rule.LATER_OUTPUTS) || !isReplaced(state, keys, record)) {
+      return false;
+    }
+    StreamRecord outcome =
+        record.hasObligationSettled()
+            ? record
+            : state.log.getStoredRecord(keys, getSettledOffset(state, keys, record));
+    return outcome.getObligationSettled().getProcessedEndsList().stream()
+        .noneMatch(end -> end.getProcessorId().equals(processorId) && offset < end.getOffset());
+  }
+
   /** Only a rebuild, or a processor that starts at a trimmed stream, gets such an outcome. */
   static boolean hasTrimmedObligation(PartitionState state, StreamKeys keys, StreamRecord record) {
     return record.hasObligationSettled()
@@ -92,6 +112,10 @@ public final class ReplacedOutcomes {
           stream.state.log.getRecord(stream.keys, offset).getObligationRecorded();
       StreamRecord.Builder outcome =
           stream.state.log.getRecord(stream.keys, recorded.getSettledOffset()).toBuilder();
+      if (stream.state.isApplying(Rule.LATER_OUTPUTS)
+          && !outcome.getObligationSettled().getReplaced()) {
+        OutcomeReceivers.recordReplacement(stream, recorded, outcome.getObligationSettledBuilder());
+      }
       outcome.getObligationSettledBuilder().setReplaced(true);
       stream.replaceRecord(recorded.getSettledOffset(), outcome);
       WithheldIndex.removeObligation(stream, offset); // The rerun takes the place of a resubmit.

@@ -68,7 +68,12 @@ public final class RerunApplier {
     List<Long> markedOffsets = new ArrayList<>();
     for (RerunEvent event : request.getEventsList()) {
       RerunMark mark = rules.loadMark(event);
-      if (rules.findRefusal(event.getOffset(), mark, version) == null) {
+      if (request.hasOutputCheck()) {
+        mark = mark.toBuilder().setOutputCheck(request.getOutputCheck()).build();
+      } else if (mark.hasOutputCheck()) {
+        mark = mark.toBuilder().clearOutputCheck().build();
+      }
+      if (rules.findCheckedRefusal(event.getOffset(), mark, version) == null) {
         stream.store.put(
             RerunRules.createKey(stream.keys, processorId, event.getOffset()),
             hasId
@@ -187,7 +192,7 @@ public final class RerunApplier {
   }
 
   /** Lets {@code request} join the rerun of its version, or replace that of another version. */
-  private static void addRequestId(Checkpoint.Builder checkpoint, RequestRerun request) {
+  private static void addRequestId(Checkpoint.Builder checkpoint, RequestRerun request, boolean isContinued) {
     boolean wasScanning = CheckpointPhases.isScanningKeys(checkpoint);
     if (checkpoint.hasRerunVersion()
         && checkpoint.getRerunVersion() != request.getProcessorVersion()) {
@@ -195,7 +200,10 @@ public final class RerunApplier {
     } else if (checkpoint.hasRerunVersion() && checkpoint.getRerunRequestIdsCount() == 0) {
       checkpoint.addRerunRequestIds(RerunRules.NO_REQUEST_ID);
     }
-    checkpoint.addRerunRequestIds(request.getRequestId()).clearRerunPhase();
+    if (!isContinued) {
+      checkpoint.addRerunRequestIds(request.getRequestId());
+    }
+    checkpoint.clearRerunPhase();
     if (wasScanning) {
       startKeyScan(checkpoint); // A delivery of the scan must not commit as a first run.
     }
@@ -221,8 +229,12 @@ public final class RerunApplier {
     } else if (hasIds) {
       StateWriters.recordRerunRequest(stream.state, checkpoint);
     }
+    boolean isContinued =
+        stream.state.isApplying(Rule.LATER_OUTPUTS)
+            && checkpoint.getRerunVersion() == version
+            && checkpoint.getRerunRequestIdsList().contains(request.getRequestId());
     if (hasIds) {
-      addRequestId(checkpoint, request);
+      addRequestId(checkpoint, request, isContinued);
     }
     stream.setCheckpoint(checkpoint.setRebuildRequired(true).setRerunVersion(version));
     if (hasIds
@@ -231,13 +243,16 @@ public final class RerunApplier {
         && stored.getRerunVersion() != version) {
       recordReplacedVersion(stream, stored, version, -1);
     }
-    appendAction(
-        stream,
-        OperatorAction.newBuilder()
-            .setAction("rerun")
-            .setOperator(request.getOperator())
-            .setComment(request.getComment())
-            .setProcessorId(processorId));
+    if (!isContinued) {
+      appendAction(
+          stream,
+          OperatorAction.newBuilder()
+              .setAction("rerun")
+              .setOperator(request.getOperator())
+              .setComment(request.getComment())
+              .setProcessorId(processorId)
+              .addAllOverrides(request.getOverridesList()));
+    }
   }
 
   private static void completeEvent(
@@ -246,12 +261,12 @@ public final class RerunApplier {
     long offset = output.getSourceOffset();
     var rules = new RerunRules(stream, processorId);
     RerunMark mark = Objects.requireNonNull(rules.findMark(offset));
-    RerunMark.Builder result = mark.toBuilder().clearPendingVersion().clearRequestIds();
+    RerunMark.Builder result = mark.toBuilder().clearPendingVersion().clearRequestIds().clearOutputCheck();
     if (mark.getRequestIdsCount() > 0) {
       removeSkippedOffsets(stream, processorId, List.of(offset));
     }
     // A resubmit, late evidence or a restore may have followed the request.
-    RerunRules.Refusal refusal = rules.findRefusal(offset, mark, commit.getProcessorVersion());
+    RerunRules.Refusal refusal = rules.findCheckedRefusal(offset, mark, commit.getProcessorVersion());
     if (refusal != null) {
       recordRefusal(stream, processorId, offset, refusal.reason());
     } else if (isTimerOfNewerBuild(stream, commit, offset)) {
@@ -262,9 +277,20 @@ public final class RerunApplier {
       result.addCompletedVersions(commit.getProcessorVersion());
       if (output.getObligationsCount() > 0) {
         result.setReplacedUntilOffset(stream.getNextOffset());
+        if (stream.state.isApplying(Rule.LATER_OUTPUTS)) {
+          OutputChecks.recordRerun(stream, processorId, offset);
+        }
         if (stream.state.isApplying(Rule.RERUN_TRACKING)) {
           mark.getObligationOffsetsList()
               .forEach(replaced -> ReplacedOutcomes.replaceOutcomes(stream, replaced));
+        }
+      } else if (OutputChecks.precedesRerunOfEarlierEvent(stream, processorId, offset, mark)) {
+        // That rerun may have taken over the work, which a retry of these would then repeat.
+        for (long replaced : mark.getObligationOffsetsList()) {
+          ReplacedOutcomes.replaceOutcomes(stream, replaced);
+          result.setReplacedUntilOffset(
+              Math.max(
+                  result.getReplacedUntilOffset(), rules.listChainOffsets(replaced).getLast() + 1));
         }
       }
       result.addAllObligationOffsets(
@@ -330,6 +356,9 @@ public final class RerunApplier {
             EffectRules.withdraw(stream.state.getOpenObligation(stream.keys, offset), cause, ""));
       }
       offsets.add(offset);
+    }
+    if (stream.state.isApplying(Rule.LATER_OUTPUTS)) {
+      DiscardedOutputs.recordOutput(stream, commit, output, origin, ids, trace);
     }
     return offsets;
   }

@@ -1,5 +1,7 @@
 package dev.surety.core.rerun;
 
+import dev.surety.protocol.Rule;
+import dev.surety.protocol.ObligationSettled;
 import dev.surety.core.record.EventFilter;
 import dev.surety.core.state.StreamWriter;
 import dev.surety.core.store.Key;
@@ -21,18 +23,22 @@ public final class RerunMarks {
 
   /**
    * A mark that has replaced obligations forbids their resubmit. It outlives its event, and goes
-   * with the first obligation that follows them.
+   * with the first obligation that follows them, or else with their last outcome.
    */
   public void deleteMarks(long offset, StreamRecord trimmed) {
     ObligationRecorded recorded = trimmed.getObligationRecorded();
     if (recorded.getRerun()) {
       deleteMark(recorded.getProcessorId(), recorded.getSourceOffset(), offset);
     }
+    ObligationSettled settled = trimmed.getObligationSettled();
+    if (settled.getReplaced()
+        && settled.hasSourceOffset()
+        && stream.state.isApplying(Rule.LATER_OUTPUTS)) {
+      deleteMark(settled.getProcessorId(), settled.getSourceOffset(), offset);
+    }
     for (Checkpoint checkpoint : checkpoints) {
       String processorId = checkpoint.getProcessorId();
-      if (EventFilter.matches(stream.state.getProcessor(processorId), trimmed)
-          || EventFilter.matchesAnyPattern(
-              stream.state.getDeployment(processorId).getFormerEventTypesList(), trimmed)) {
+      if (EventFilter.wasDeclared(stream.state.getProcessor(processorId), stream.state.getDeployment(processorId), trimmed)) {
         deleteMark(processorId, offset, offset);
         IndirectOutputs.deleteOutput(stream, processorId, offset);
       }

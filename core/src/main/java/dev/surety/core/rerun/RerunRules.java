@@ -1,5 +1,6 @@
 package dev.surety.core.rerun;
 
+import java.util.TreeSet;
 import dev.surety.core.obligation.OutcomeResolutions;
 import dev.surety.core.processor.TimerOwnership;
 import dev.surety.core.replay.CodeRevision;
@@ -37,6 +38,15 @@ public final class RerunRules {
 
   /** The reason of a refusal for which records are missing. */
   public static final String TRIMMED = "trimmed";
+
+  /** See {@link LaterOutputs}. */
+  public static final String LATER_OUTPUT = "later_output";
+
+  /** An earlier release did not record which event has caused a later emitted event or timer. */
+  public static final String PREDATES_UPGRADE = "predates_upgrade";
+
+  /** The refusals that an operator can override, because the output may be unrelated. */
+  public static final List<String> OVERRIDABLE_REFUSALS = List.of(LATER_OUTPUT, PREDATES_UPGRADE);
 
   /** The id of every request that began before feature version 2. */
   static final long NO_REQUEST_ID = 0;
@@ -144,6 +154,20 @@ public final class RerunRules {
     return null;
   }
 
+  /** Like {@link #findRefusal(RerunEvent, int)}, for a mark that a leader's search has allowed. */
+  @Nullable Refusal findCheckedRefusal(long eventOffset, RerunMark mark, int version) {
+    Refusal refusal = findRefusal(eventOffset, mark, version);
+    if (refusal != null || !stream.state.isApplying(Rule.LATER_OUTPUTS)) {
+      return refusal;
+    }
+    if (!mark.hasOutputCheck()) {
+      return new Refusal(PREDATES_UPGRADE, -1);
+    }
+    return OutputChecks.isOutdated(stream, processorId, eventOffset, mark)
+        ? new Refusal(LATER_OUTPUT, -1)
+        : null;
+  }
+
   public boolean isReplaced(ObligationRecorded recorded, long offset) {
     RerunMark mark = findMark(recorded.getSourceOffset());
     return mark != null && offset < mark.getReplacedUntilOffset();
@@ -167,7 +191,7 @@ public final class RerunRules {
   }
 
   /** Returns {@code firstOffset}, and then the offset of each resubmitted copy. */
-  private List<Long> listChainOffsets(long firstOffset) {
+  public List<Long> listChainOffsets(long firstOffset) {
     List<Long> offsets = new ArrayList<>(List.of(firstOffset));
     while (getRecorded(offsets.getLast()).hasResubmittedAsOffset()) {
       offsets.add(getRecorded(offsets.getLast()).getResubmittedAsOffset());
@@ -196,9 +220,18 @@ public final class RerunRules {
 
   RerunMark loadMark(RerunEvent event) {
     RerunMark mark = findMark(event.getOffset());
-    return mark != null
-        ? mark
-        : RerunMark.newBuilder().addAllObligationOffsets(event.getObligationOffsetsList()).build();
+    if (mark == null) {
+      return RerunMark.newBuilder()
+          .addAllObligationOffsets(event.getObligationOffsetsList())
+          .build();
+    }
+    if (!stream.state.isApplying(Rule.LATER_OUTPUTS)) {
+      return mark;
+    }
+    // Release 0.4.0 could overlook some of the first run's obligations.
+    var offsets = new TreeSet<>(mark.getObligationOffsetsList());
+    offsets.addAll(event.getObligationOffsetsList());
+    return mark.toBuilder().clearObligationOffsets().addAllObligationOffsets(offsets).build();
   }
 
   @Nullable RerunMark findMark(long eventOffset) {
@@ -213,6 +246,19 @@ public final class RerunRules {
   private @Nullable Refusal findPossibleEffect(long firstOffset) {
     for (long offset = firstOffset; ; ) {
       ObligationRecorded recorded = getRecorded(offset);
+      Refusal refusal = findPossibleEffect(offset, recorded);
+      if (refusal != null) {
+        return refusal;
+      }
+      if (!recorded.hasResubmittedAsOffset()) {
+        return isWithdrawnByProcessor(recorded) ? new Refusal("superseded", offset) : null;
+      }
+      offset = recorded.getResubmittedAsOffset();
+    }
+  }
+
+  /** Checks only the obligation {@code recorded}, which is at {@code offset}. */
+  @Nullable Refusal findPossibleEffect(long offset, ObligationRecorded recorded) {
       if (!recorded.hasSettledOffset()) {
         return new Refusal("open", offset);
       }
@@ -227,11 +273,7 @@ public final class RerunRules {
       if (OutcomeResolutions.getSettled(stream, recorded).getFollowedUp()) {
         return new Refusal("followed_up", offset);
       }
-      if (!recorded.hasResubmittedAsOffset()) {
-        return isWithdrawnByProcessor(recorded) ? new Refusal("superseded", offset) : null;
-      }
-      offset = recorded.getResubmittedAsOffset();
-    }
+    return null;
   }
 
   /** Only a denial of its obligations can show that no lost history has run such an event again. */

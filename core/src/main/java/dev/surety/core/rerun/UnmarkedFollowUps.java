@@ -82,8 +82,6 @@ public record UnmarkedFollowUps(
   }
 
   private boolean wasDeclared(StreamRecord outcome) {
-    return EventFilter.matches(state.getProcessor(processorId), outcome)
-        || EventFilter.matchesAnyPattern(
-            state.getDeployment(processorId).getFormerEventTypesList(), outcome);
+    return EventFilter.wasDeclared(state.getProcessor(processorId), state.getDeployment(processorId), outcome);
   }
 }

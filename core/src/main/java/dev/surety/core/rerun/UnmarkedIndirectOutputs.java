@@ -50,9 +50,7 @@ public record UnmarkedIndirectOutputs(PartitionState state, StreamKeys keys, Str
   }
 
   private boolean wasDeclared(ProcessorDefinition processor, StreamRecord record) {
-    return EventFilter.matches(processor, record)
-        || EventFilter.matchesAnyPattern(
-            state.getDeployment(processor.getId()).getFormerEventTypesList(), record);
+    return EventFilter.wasDeclared(processor, state.getDeployment(processor.getId()), record);
   }
 
   private boolean mayHavePendingTimer(String ownerId) {

@@ -13,7 +13,7 @@ public final class CheckpointPhases {
   }
 
   /** Returns the first offset that awaits its first delivery. A scan's cursor can be beyond it. */
-  public static long getProcessedEndOffset(Checkpoint checkpoint) {
+  public static long getProcessedEndOffset(CheckpointOrBuilder checkpoint) {
     return isScanningKeys(checkpoint)
         ? checkpoint.getRebuildUntilOffset()
         : Math.max(checkpoint.getCursor(), checkpoint.getRebuildUntilOffset());

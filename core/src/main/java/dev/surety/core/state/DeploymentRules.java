@@ -1,5 +1,6 @@
 package dev.surety.core.state;
 
+import dev.surety.protocol.ClusterConfiguration;
 import dev.surety.protocol.Declarations;
 import dev.surety.protocol.Deployments;
 import dev.surety.protocol.GenerationRange;
@@ -81,6 +82,46 @@ public final class DeploymentRules {
     return finishChange(old, result);
   }
 
+  /** Records in {@code next} the event types that the change from {@code old} has replaced. */
+  public static Deployments recordReplacedTypes(
+      Deployments old,
+      Deployments next,
+      List<ProcessorDefinition> oldProcessors,
+      List<ProcessorDefinition> processors) {
+    Deployments.Builder result = next.toBuilder();
+    for (int index = 0; index < processors.size(); index++) {
+      boolean isNew = index >= oldProcessors.size();
+      if (!isNew && Declarations.haveSameTypes(oldProcessors.get(index), processors.get(index))
+          && old.getProcessors(index).getRolledBackEventTypesList().equals(next.getProcessors(index).getRolledBackEventTypesList())) {
+        continue;
+      }
+      if (!isNew) {
+        AddedTypes.recordReplacedTypes(
+            result.getProcessorsBuilder(index),
+            old.getProcessors(index),
+            oldProcessors.get(index),
+            next.getGeneration());
+      }
+      result.getProcessorsBuilder(index).setAwaitsFirstWorker(next.getProcessors(index).hasAbsenceGeneration());
+    }
+    return result.build();
+  }
+
+  /** Counts the pauses that begin with {@code next}. They start no generation. */
+  public static Deployments countPauses(
+      Deployments deployments, ClusterConfiguration old, ClusterConfiguration next) {
+    Deployments.Builder result = deployments.toBuilder();
+    for (int index = 0; index < next.getProcessorsCount(); index++) {
+      String id = next.getProcessors(index).getId();
+      if (next.getPausedProcessorIdsList().contains(id)
+          && !old.getPausedProcessorIdsList().contains(id)) {
+        ProcessorDeployment.Builder deployment = result.getProcessorsBuilder(index);
+        deployment.setPauseCount(deployment.getPauseCount() + 1);
+      }
+    }
+    return result.build();
+  }
+
   /** Ends the absence of each processor that {@code running} can serve, and starts the others'. */
   public static Deployments applyRunningProcessors(
       Deployments old, List<ProcessorDefinition> processors, List<ProcessorDefinition> running) {
@@ -91,7 +132,7 @@ public final class DeploymentRules {
       ProcessorDefinition code = runningById.get(processors.get(index).getId());
       ProcessorDeployment.Builder deployment = result.getProcessorsBuilder(index);
       if (code != null && Declarations.areCompatible(code, processors.get(index))) {
-        deployment.clearAbsenceGeneration();
+        deployment.clearAbsenceGeneration().clearAwaitsFirstWorker();
       } else if (!deployment.hasAbsenceGeneration()) {
         deployment.setAbsenceGeneration(old.getGeneration() + 1);
       }

@@ -102,6 +102,9 @@ public final class HeadUpdater {
         boolean isRaised = stored.getGeneration() < deployment.getRaiseGeneration();
         handOverCheckpoint(state, head, index, handoverOffset, rebuilds, isRaised);
       }
+      if (deployment.getReplacedTypesCount() > 0) {
+        recordBacklogTypes(stored, head, index, processors.get(index).getId(), deployment);
+      }
     }
     return head.build();
   }
@@ -159,6 +162,31 @@ public final class HeadUpdater {
       offsets.setAbsenceOffset(stored.getNextOffset());
     }
     return offsets.setProcessorIndex(index).build();
+  }
+
+  private static void recordBacklogTypes(
+      StreamHead stored,
+      StreamHead.Builder head,
+      int processorIndex,
+      String processorId,
+      ProcessorDeployment deployment) {
+    int index = findCheckpointIndex(head, processorId);
+    if (index < 0 || stored.getGeneration() >= deployment.getReplacedTypesList().getLast().getEnd()) {
+      return;
+    }
+    boolean isInAbsence =
+        isInInheritedAbsence(stored, deployment)
+            || (deployment.hasAbsenceGeneration()
+                && stored.getGeneration() >= deployment.getAbsenceGeneration());
+    Checkpoint.Builder checkpoint = head.getCheckpoints(index).toBuilder();
+    AddedTypes.recordBacklog(
+        checkpoint,
+        deployment,
+        stored,
+        isInAbsence
+            ? getOffsets(stored, processorIndex).getAbsenceOffset()
+            : stored.getNextOffset());
+    head.setCheckpoints(index, checkpoint);
   }
 
   /** Whether an unversioned entry changed the state version, and the state is not yet discarded. */

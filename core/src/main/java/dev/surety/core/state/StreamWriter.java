@@ -1,5 +1,6 @@
 package dev.surety.core.state;
 
+import java.util.List;
 import dev.surety.core.port.TimeRange;
 import dev.surety.core.record.EventFilter;
 import dev.surety.core.store.BufferedStore;
@@ -177,6 +178,9 @@ public final class StreamWriter {
           .getOutcomeLog()
           .appendOutcome(keys.getStream(), record.getObligationSettled(), record.getTimeMs());
     }
+    if (record.getObligationNote().getFinding().getKind() == OutcomeKind.OUTCOME_KIND_FULFILLED || record.getObligationRecorded().hasResubmittedFromOffset()) {
+      recordPossibleEffect(offset, record);
+    }
     if (state.hasBarrier() && isUnfulfilledOutcome(record)) {
       delayReadsUntilArchived();
     }
@@ -211,6 +215,10 @@ public final class StreamWriter {
     }
   }
 
+  public List<Checkpoint> listCheckpoints() {
+    return List.copyOf(getHead().getCheckpointsList());
+  }
+
   public @Nullable Checkpoint findCheckpoint(String processorId) {
     int index = findCheckpointIndex(processorId);
     return index < 0 ? null : getHead().getCheckpoints(index);
@@ -226,6 +234,9 @@ public final class StreamWriter {
             && checkpoint.getEpoch() == condition.getEpoch()
             && (!condition.hasSkippedCount()
                 || checkpoint.getSkippedOffsetsCount() == condition.getSkippedCount())
+            && checkpoint.getOmissionCount() == condition.getOmissionCount()
+            && state.getDeployment(condition.getProcessorId()).getPauseCount()
+                == condition.getPauseCount()
             && state.getDeployment(condition.getProcessorId()).getHandoverGeneration()
                 == condition.getHandoverGeneration();
     return matches ? checkpoint : null;
@@ -288,6 +299,20 @@ public final class StreamWriter {
     }
     state.putHead(keys, result.setBehind(behind).build(), newestRecord);
     observer.onStreamChanged(keys.getStream(), behind);
+  }
+
+  /** A copy or a finding can give an effect to an obligation that a rerun's search has passed. */
+  private void recordPossibleEffect(long offset, StreamRecord record) {
+    Checkpoint checkpoint =
+        findCheckpoint(
+            record.hasObligationNote()
+                ? record.getObligationNote().getProcessorId()
+                : record.getObligationRecorded().getProcessorId());
+    if (checkpoint != null && state.isApplying(Rule.LATER_OUTPUTS)) {
+      Checkpoint.Builder result = checkpoint.toBuilder();
+      result.getOutputsBuilder().setObligationEndOffset(offset + 1);
+      setCheckpoint(result);
+    }
   }
 
   /** A restore can fulfil the obligation after all, unless the archive has this record. */

@@ -104,6 +104,8 @@ public enum Table {
   OPEN_OBLIGATIONS('o', Scope.STREAM_OFFSET),
   /** Processor id to RolloutCounts. */
   ROLLOUT_COUNTS('p', Scope.PARTITION),
+  /** Stream and processor to StateFields. */
+  STATE_FIELDS('q', Scope.STREAM_NAME),
   /** Stream, processor and key to StateEntry, for state that does not fit in the checkpoint. */
   SPILLED_STATE('s', Scope.STREAM_NAME),
   /** The streams and offsets of the obligations whose outcome_unknown needs a person. */

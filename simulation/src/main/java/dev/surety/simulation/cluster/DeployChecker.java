@@ -52,7 +52,7 @@ final class DeployChecker {
     /** Code has run since its append while neither it nor a rolled-back version declared it. */
     boolean mayBePassed;
 
-    /** Such code was running at its append, and had no backlog on the stream. */
+    /** Such code was running at its append. */
     boolean mustBePassed;
 
     boolean reportedAsSkipped;
@@ -100,6 +100,7 @@ final class DeployChecker {
     @Nullable List<Long> upgradeBuildIds;
 
     boolean predatesUpgrade;
+    boolean predatesFourthVersion;
     boolean hasEarlierRebuild;
     boolean running;
   }
@@ -140,6 +141,7 @@ final class DeployChecker {
     PartitionHistory history = getHistory(partition);
     history.registrationCounts.clear();
     history.predatesUpgrade = !Rule.BUILD_IDS.holdsAt(batch.getFeatureVersion());
+    history.predatesFourthVersion = !Rule.ADDED_TYPES.holdsAt(batch.getFeatureVersion());
     for (Command command : batch.getCommandsList()) {
       history.registrationCounts.add(history.registrations.size());
       if (command.getConfigure().getVersion() > history.configurationVersion) {
@@ -238,10 +240,10 @@ final class DeployChecker {
                                 && declaresType(code, event.type)));
   }
 
-  /** A processor that is behind has not passed the stream's newest events. */
+  /** Before feature version 4, a processor that is behind has not passed the newest events. */
   void recordBacklog(String stream, PartitionState state) {
     Checkpoint checkpoint = state.findCheckpoint(new StreamKeys(stream), LedgerBuild.ID);
-    if (checkpoint != null && state.isBehind(checkpoint)) {
+    if (checkpoint != null && state.isBehind(checkpoint) && getHistory(stream).predatesFourthVersion) {
       listEvents(stream).forEach(event -> event.mustBePassed &= event.offset >= 0);
     }
   }

@@ -159,16 +159,21 @@ final class FinalChecker {
 
   private void checkOffsetHash(String stream, String processorId, Predicate<StreamRecord> filter) {
     checkStateBytes(stream, processorId);
-    long expected = 0;
+    Set<Long> expected = Set.of(0L);
     List<StreamRecord> records = checker.getRecords(stream);
     int startOffset = (int) checker.trims.getStateStartOffset(stream, processorId);
     for (int offset = startOffset; offset < records.size(); offset++) {
-      if (filter.test(records.get(offset))) {
-        expected = SimulatedProcessors.addOffset(expected, offset);
+      RerunChecker.Receipt receipt = checker.reruns.getReceipt(stream, processorId, offset);
+      if (filter.test(records.get(offset)) && receipt != RerunChecker.Receipt.OMITTED) {
+        Set<Long> next = new HashSet<>(receipt == RerunChecker.Receipt.EITHER ? expected : Set.of());
+        for (long hash : expected) {
+          next.add(SimulatedProcessors.addOffset(hash, offset));
+        }
+        expected = next;
       }
     }
     require(
-        getStateValue(stream, processorId, SimulatedProcessors.OFFSET_HASH) == expected,
+        expected.contains(getStateValue(stream, processorId, SimulatedProcessors.OFFSET_HASH)),
         "a processor did not see each event once, in order",
         processorId + " on " + stream);
   }

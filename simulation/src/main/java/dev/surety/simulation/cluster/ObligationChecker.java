@@ -271,6 +271,7 @@ final class ObligationChecker {
     } else {
       require(++tracked.effectCount == 1, "duplicate effect", id);
       checker.reruns.checkEffect(call.obligation());
+      checker.reruns.checkCharge(id.stream(), call.obligation());
       if (comparesWork) {
         checker.restores.checkEffect(call.obligation());
       }

@@ -1,5 +1,8 @@
 package dev.surety.simulation.cluster;
 
+import dev.surety.protocol.Command;
+import java.util.HashSet;
+import java.util.Set;
 import dev.surety.core.apply.StateMachine;
 import dev.surety.core.state.CommandResult;
 import dev.surety.core.state.PartitionState;
@@ -41,6 +44,8 @@ final class PromiseChecker {
       new TrimChecker(this::getRecords, name -> deploys.counts.merge(name, 1L, Long::sum));
 
   private final Map<String, List<StreamRecord>> streams = new HashMap<>();
+
+  private final Set<String> rerunStreams = new HashSet<>();
 
   private int restoreCount;
 
@@ -102,6 +107,9 @@ final class PromiseChecker {
     StateMachine machine = machines.get(partition);
     deploys.recordBatch(partition, batch);
     erasures.checkEntry(machine.getState(), batch);
+    batch.getCommandsList().stream()
+        .filter(Command::hasRequestRerun)
+        .forEach(command -> rerunStreams.add(command.getStream()));
     List<String> changedStreams = new ArrayList<>();
     var results =
         machine.applyBatch(
@@ -113,6 +121,9 @@ final class PromiseChecker {
                 changedStreams.add(stream);
                 deploys.recordBacklog(stream, machine.getState());
                 erasures.recordChange(stream, machine.getState());
+                if (rerunStreams.contains(stream) && !isErased(stream)) {
+                  reruns.recordReplacements(machine.getState(), stream);
+                }
               }
 
               @Override
@@ -174,6 +185,7 @@ final class PromiseChecker {
   private void restoreLogs(List<List<CommandBatch>> logs, LossListener onLoss) {
     restoreCount++;
     deploys.clearHistory();
+    reruns.clearHistory();
     erasures.startRestore();
     trims.clearHistory();
     for (int partition = 0; partition < logs.size(); partition++) {

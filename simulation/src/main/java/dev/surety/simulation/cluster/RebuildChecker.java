@@ -1,5 +1,6 @@
 package dev.surety.simulation.cluster;
 
+import java.util.regex.Pattern;
 import static dev.surety.simulation.cluster.PromiseChecker.require;
 
 import com.google.protobuf.ByteString;
@@ -39,6 +40,8 @@ final class RebuildChecker {
     }
   }
 
+  private static final Pattern FIELD_NAME = Pattern.compile("\"([^\"]+)\":");
+
   final TimerChecker timers;
 
   /** The index of the registration at the last reset, or -1. */
@@ -55,6 +58,9 @@ final class RebuildChecker {
 
   /** The entries before the unfinished rebuild, if reproducing them undoes its {@link #loss}. */
   private @Nullable Map<String, ByteString> previousEntries;
+
+  /** The keys and fields from before the rebuilds that no decision of an operator has followed. */
+  private final Set<String> requiredPaths = new HashSet<>();
 
   private @Nullable Loss loss;
 
@@ -147,6 +153,11 @@ final class RebuildChecker {
               && loss == null
               && !isTakenOver
               && stateVersion == build.definition().getStateVersion();
+      if (stateVersion != build.definition().getStateVersion()) {
+        requiredPaths.clear();
+      } else if (rebuilder == null && cursor >= rebuildEndOffset && !isTakenOver) {
+        requiredPaths.addAll(listPaths());
+      }
       if (!build.equals(rebuilder)) {
         previousEntries = isComparable ? Map.copyOf(entries) : null;
       }
@@ -191,6 +202,9 @@ final class RebuildChecker {
 
   void recordDecision(OperatorRequest decision, boolean predatesUpgrade) {
     FailureReason reason = failure.getReason();
+    if (reason == FailureReason.FAILURE_REASON_STATE_REBUILT) {
+      requiredPaths.clear();
+    }
     if (decision.getRetry().getDeliversTimer()) {
       timers.recordRelease(
           failure.getEventOffset(), Predicate.<LedgerBuild>isEqual(failedBuild).or(isUpgradeBuild));
@@ -280,9 +294,32 @@ final class RebuildChecker {
       loss = null;
       onCase.accept("deploy/reproduced_state");
     }
+    if (rebuilder != null) {
+      requiredPaths.removeAll(listPaths());
+      if (!requiredPaths.isEmpty()) {
+        loss = new Loss(0, rebuilder);
+        onCase.accept("deploy/dropped_fields");
+      }
+    }
     rebuilder = null;
     previousEntries = null;
     isRerun = false;
     isTakenOver = false;
+  }
+
+  /** The ledger's values have no nested objects. */
+  private Set<String> listPaths() {
+    Set<String> paths = new HashSet<>();
+    entries.forEach(
+        (key, value) -> {
+          if (!value.isEmpty()) {
+            paths.add(key);
+            FIELD_NAME
+                .matcher(value.toStringUtf8())
+                .results()
+                .forEach(field -> paths.add(key + "." + field.group(1)));
+          }
+        });
+    return paths;
   }
 }

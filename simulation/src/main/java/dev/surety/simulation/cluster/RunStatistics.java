@@ -28,6 +28,7 @@ final class RunStatistics {
         counts.merge(RecordEvents.getType(record), 1L, Long::sum);
         if (record.getObligationRecorded().getRerun()) {
           counts.merge("rerun/obligation", 1L, Long::sum);
+          counts.merge("rerun/" + record.getObligationRecorded().getProcessorId(), 1L, Long::sum);
         }
         if (record.getRecoveryCount() < cluster.getConfiguration().getRecoveryCount()
             && record.getObligationSettled().getHistory().getAttemptsList().stream()

@@ -40,6 +40,9 @@ public final class SeedRanges {
    */
   public static final long REPEATABLE_SEED_OFFSET = 22_000_000;
 
+  /** The million seeds from here have processors whose events act through their states. */
+  public static final long FIRST_INVOICING_SEED = FIRST_RERUN_SEED + 24_000_000;
+
   private static final long RANGE_SEED_COUNT = 100_000_000;
 
   /** The second half of each 10,000,000 seeds has five nodes and replicas. */
@@ -56,6 +59,10 @@ public final class SeedRanges {
 
   static boolean isRepeatableSeed(long seed) {
     return isInMillion(seed, REPEATABLE_SEED_OFFSET);
+  }
+
+  static boolean isInvoicingSeed(long seed) {
+    return seed / 1_000_000 * 1_000_000 == FIRST_INVOICING_SEED;
   }
 
   static boolean isSentEventSeed(long seed) {

@@ -1,5 +1,6 @@
 package dev.surety.simulation.cluster;
 
+import dev.surety.core.rerun.RerunRules;
 import dev.surety.core.leader.PartitionSettings;
 import dev.surety.core.leader.PartitionSettings.BackfillPace;
 import dev.surety.core.metadata.MetadataRules;
@@ -66,6 +67,7 @@ public final class SimulatedCluster {
   private final List<SimulatedWorker> workers = new ArrayList<>();
 
   private final @Nullable SimulatedCourier courier;
+  private final @Nullable SimulatedInvoicing invoicing;
   private final int restoreCount;
   private final boolean runsBilling;
   private final boolean rebuilds;
@@ -97,6 +99,7 @@ public final class SimulatedCluster {
     boolean sendsEvents = SeedRanges.isSentEventSeed(seed) || (trimsHistory && seed % 13 < 4);
     deniesListedWork = SeedRanges.isBulkDenialSeed(seed);
     courier = sendsEvents ? new SimulatedCourier(this) : null;
+    invoicing = SeedRanges.isInvoicingSeed(seed) ? new SimulatedInvoicing(this) : null;
     workerFaults = new SimulatedWorkerFaults(timeline, seed % 11 == 4);
     maxLaneCount =
         seed % 11 < 3 ? 4 + (int) (seed % 11) * 2 : PartitionSettings.DEFAULT_MAX_LANE_COUNT;
@@ -108,7 +111,7 @@ public final class SimulatedCluster {
         archive.isUsed
             ? seed % 5 == 2
             : seed >= SeedRanges.FIRST_BILLING_SEED && seed < SeedRanges.FIRST_RERUN_SEED;
-    restoresCopies = !archive.isUsed && (runsBilling || seed % 5 == 2);
+    restoresCopies = !archive.isUsed && invoicing == null && (runsBilling || seed % 5 == 2);
     checker =
         new PromiseChecker(
             scenario, new TimeChecker(timeline), restoresCopies || archive.isUsed, waits != null);
@@ -116,7 +119,7 @@ public final class SimulatedCluster {
     configuration =
         ClusterConfiguration.newBuilder()
             .setFeatureVersion(
-                seed % 7 == 3 && !archive.isUsed && !isRepeatable
+                seed % 7 == 3 && invoicing == null && !archive.isUsed && !isRepeatable
                     ? FeatureVersions.OLDEST_SERVED
                     : FeatureVersions.LATEST)
             .setClusterId("cluster-" + seed)
@@ -150,6 +153,11 @@ public final class SimulatedCluster {
   /** Some seeds start at the previous feature version, and raise it under faults. */
   boolean isUpgraded() {
     return configuration.getFeatureVersion() == FeatureVersions.LATEST;
+  }
+
+  /** The orders of the main processor and of the ledger are independent of each other. */
+  List<String> listRerunOverrides() {
+    return isUpgraded() ? RerunRules.OVERRIDABLE_REFUSALS : List.of();
   }
 
   boolean drawFault(double probability) {
@@ -241,6 +249,9 @@ public final class SimulatedCluster {
     deployRelease(1);
     clockFaults.stepClocks();
     var clients = new SimulatedClients(this);
+    if (invoicing != null) {
+      invoicing.startRequests(clients);
+    }
     deploys = changesDeclarations ? new SimulatedDeploys(this, clients) : null;
     if (removesProcessor) {
       var _ = new SimulatedRemoval(this, clients);
@@ -430,6 +441,9 @@ public final class SimulatedCluster {
     }
     if (courier != null) {
       processors.add(courier.loadProcessor());
+    }
+    if (invoicing != null) {
+      processors.addAll(invoicing.loadProcessors(newRelease));
     }
     MetadataCommand registration =
         RegistrationPolicy.createRegistration(

@@ -133,6 +133,7 @@ final class SimulatedDeploys {
         BulkRequest.newBuilder()
             .setAction(BulkAction.BULK_ACTION_RERUN)
             .setSelector(Selector.newBuilder().setProcessorId(LedgerBuild.ID))
+            .addAllOverrides(cluster.listRerunOverrides())
             .setOperator("root")
             .setConfigurationVersion(cluster.getConfiguration().getVersion())
             .setLimit(100);

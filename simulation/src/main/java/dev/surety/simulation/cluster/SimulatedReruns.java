@@ -34,6 +34,7 @@ record SimulatedReruns(SimulatedCluster cluster, SimulatedClients clients) {
         BulkRequest.newBuilder()
             .setAction(action)
             .setSelector(Selector.newBuilder().setProcessorId(SimulatedProcessors.MAIN_ID))
+            .addAllOverrides(cluster.listRerunOverrides())
             .setOperator("root")
             .setConfigurationVersion(cluster.getConfiguration().getVersion())
             .setPageToken(pageToken)
@@ -92,6 +93,7 @@ record SimulatedReruns(SimulatedCluster cluster, SimulatedClients clients) {
     denyOldObligations(stream);
     for (StreamRecord record : cluster.checker.getRecords(stream)) {
       if (record.hasObligationSettled()
+          && !InvoicingProcessors.isOwner(record.getObligationSettled().getProcessorId())
           && cluster.timeline.drawChance(0.3)
           && !mayRepeatWork(stream, record.getObligationSettled())) {
         clients.sendRequest(

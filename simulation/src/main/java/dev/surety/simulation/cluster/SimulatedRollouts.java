@@ -56,7 +56,18 @@ record SimulatedRollouts(SimulatedCluster cluster) {
     ProcessorDefinition previous = DeployChecker.findDefinition(before);
     ProcessorDefinition next = DeployChecker.findDefinition(after);
     if (previous != null && next != null && previous.getVersion() != next.getVersion()) {
-      require(before.getRolloutsCount() == 0, "a pinned registration has changed", next);
+      boolean isRollbackOrUndo =
+          next.getVersion() < previous.getVersion()
+              || before.getRolledBackProcessorsList().stream()
+                  .anyMatch(
+                      each ->
+                          each.getId().equals(next.getId())
+                              && each.getVersion() == next.getVersion());
+      require(
+          before.getRolloutsCount() == 0
+              || (isRollbackOrUndo && next.getVersion() < before.getRollouts(0).getVersion()),
+          "a pinned registration has changed",
+          next);
       require(!isAborted(before, next.getVersion()), "an aborted version is registered", next);
     }
   }

@@ -1,5 +1,7 @@
 package dev.surety.node.http.cluster;
 
+import dev.surety.protocol.Rollouts;
+import dev.surety.core.rerun.RerunRules;
 import com.google.protobuf.ByteString;
 import dev.surety.node.http.ApiContext;
 import dev.surety.node.http.ApiException;
@@ -77,7 +79,7 @@ public final class ProcessorRoutes {
         createBulkRoute("/skip", BulkAction.BULK_ACTION_SKIP, "version", "reason"),
         createBulkRoute(
             "/deliver-timers", BulkAction.BULK_ACTION_DELIVER_TIMERS, "version", "timer_name"),
-        createBulkRoute("/rerun", BulkAction.BULK_ACTION_RERUN));
+        createBulkRoute("/rerun", BulkAction.BULK_ACTION_RERUN, "override"));
   }
 
   static String describeState(ClusterConfiguration configuration, String processorId) {
@@ -137,6 +139,7 @@ public final class ProcessorRoutes {
         BulkRequest.newBuilder()
             .setAction(action)
             .setSelector(selector)
+            .addAllOverrides(parseOverrides(exchange, configuration))
             .setDryRun(QueryParameters.parseFlag(exchange, "dry_run"));
     String query = request.toString();
     if (action == BulkAction.BULK_ACTION_SKIP || action == BulkAction.BULK_ACTION_DELIVER_TIMERS) {
@@ -158,6 +161,26 @@ public final class ProcessorRoutes {
             : ByteString.EMPTY;
     var source = new BulkSource(request.build(), query, exchange.getDeadlineMs(), startToken);
     new Listing<>(api, exchange, source).fillPage();
+  }
+
+  private static List<String> parseOverrides(
+      Exchange exchange, ClusterConfiguration configuration) {
+    String text = exchange.getParameter("override");
+    if (text.isEmpty()) {
+      return List.of();
+    }
+    List<String> names = Stream.of(text.split(",", -1)).distinct().toList();
+    if (!RerunRules.OVERRIDABLE_REFUSALS.containsAll(names)) {
+      throw Refusals.createInvalid(
+          "override",
+          "expected some of %s, actual %s"
+              .formatted(RerunRules.OVERRIDABLE_REFUSALS, Refusals.quoteValue(text)));
+    }
+    // A leader of release 0.4.0 would not record it.
+    if (!Rule.LATER_OUTPUTS.holdsAt(configuration.getFeatureVersion())) {
+      throw new ApiException(409, "override: needs feature version 4. Upgrade every node");
+    }
+    return names;
   }
 
   private static void selectFailures(
@@ -200,11 +223,16 @@ public final class ProcessorRoutes {
   private void changeProcessor(
       Exchange exchange, Function<String, MetadataCommand.Builder> createCommand) {
     String id = exchange.getParameter("processor");
+    MetadataCommand.Builder command = createCommand.apply(id);
     exchange.sendJson(
-        api.submitCommand(exchange, createCommand.apply(id)).thenCompose(this::awaitPartitions),
+        api.submitCommand(exchange, command).thenCompose(this::awaitPartitions),
         (json, metadata) -> {
           json.writeStringField("id", id);
           json.writeStringField("state", describeState(metadata.getConfiguration(), id));
+          Rollout aborted = Rollouts.findLastAbort(metadata.getConfiguration(), id);
+          if (command.hasAbortProcessorId() && aborted != null) {
+            json.writeNumberField("aborted_version", aborted.getVersion());
+          }
         });
   }
 

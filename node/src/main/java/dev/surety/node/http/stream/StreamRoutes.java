@@ -232,6 +232,7 @@ public final class StreamRoutes {
     json.writeStringField("reason", WireNames.getName(Failures.getReason(failure)));
     json.writeNumberField("event_offset", failure.getEventOffset());
     json.writeBooleanField("parked", failure.getParked());
+    json.writeBooleanField("replay", failure.getReplay());
     json.writeBooleanField("auto_retry", !failure.getParked() || Failures.allowsRetries(failure));
     json.writeNumberField("failure_count", failure.getFailureCount());
     json.writeStringField("error", failure.getError());
