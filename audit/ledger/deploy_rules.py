@@ -44,6 +44,11 @@ class DeployRules(History):
                 return len({STATE_VERSIONS[entry["version"]] for entry in starts}) > 1
         return True
 
+    def has_rerun_after_skip(self, records):
+        """Only a skipped event that a rerun puts back into the state can remove one of its keys."""
+        actions = [record["event"]["data"]["action"] for record in records if record["event"]["type"] == ACTION]
+        return "skip" in actions and "rerun" in actions[actions.index("skip") :]
+
     def has_rerun_after_rollback(self, records):
         """Whether one of records is a rerun, before which a worker started after a higher one."""
         for record in records:

@@ -155,11 +155,22 @@ class Operator(Clients):
                 f"project {self.random.randint(1, 9)}",
             )
             since = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(time.time() - 15))
+            # Every call emits a mark, so only an override reruns a processed event.
+            override = "override=later_output&" if action == "rerun" and kind < 0.93 else ""
             entry, items = await self.list_items(
-                f"/v1/processors/ledger/{action}?since={since}&prefix={quote(prefix)}&",
+                f"/v1/processors/ledger/{action}?since={since}&prefix={quote(prefix)}&{override}",
                 "items",
                 50,
                 "POST",
                 {"comment": comment},
             )
-            self.write_entry("bulk", **entry, action=action, comment=comment, prefix=prefix, since=since, items=items)
+            self.write_entry(
+                "bulk",
+                **entry,
+                action=action,
+                comment=comment,
+                prefix=prefix,
+                since=since,
+                items=items,
+                override=override,
+            )

@@ -7,15 +7,16 @@ import re
 
 from ledger.history import RunningMaximum
 from ledger.deploy_rules import DeployRules
-from recording.record import ACTION, FIRED, PARKED, SETTLED, parse_time
+from recording.record import ACTION, FIRED, NOTE, PARKED, SETTLED, parse_time
 
 MODULUS = 1_000_000_007
+DROPPED_FIELDS_ERROR = "Another build has rebuilt the state without some of its keys or fields"
 
 
 class ProcessorChecks(DeployRules):
     def check_processors(self):
         self.ledger_states, self.observer_states, self.marks, self.source_times = {}, {}, {}, {}
-        self.states_by_replacement = {}
+        self.states_by_replacement, self.replaced_offsets = {}, {}
         for stream, records in self.records.items():
             actions = [
                 {**record["event"]["data"], "offset": record["offset"]}
@@ -35,6 +36,13 @@ class ProcessorChecks(DeployRules):
                     count, value = count + 1, (value * 31 + record["offset"] + 1) % MODULUS
                     observer_states[record["offset"]] = [(count, value, {})]
             replacements = self.find_replaced_outcomes(stream)
+            replaced_ids = {records[offset]["event"]["data"]["obligation_id"] for offset in replacements}
+            self.replaced_offsets[stream] = [
+                record["offset"]
+                for record in records
+                if record["event"]["type"] in (SETTLED, NOTE)
+                and record["event"]["data"]["obligation_id"] in replaced_ids
+            ]
             self.states_by_replacement[stream] = {}
             for mask, end_offset in itertools.product(range(1 << len(optional)), {0, *replacements.values()}):
                 states = self.states_by_replacement[stream].setdefault(end_offset, collections.defaultdict(list))
@@ -90,15 +98,10 @@ class ProcessorChecks(DeployRules):
                 (entry["t0"] for entry in self.requests["worker_start"] if entry["version"] > 1), default=0
             )
             if latest:
-                value, offsets = 0, [
-                    offset for offset in observer_states if latest["first"] <= offset <= latest["offset"]
-                ]
-                for offset in offsets:
-                    value = (value * 31 + offset + 1) % MODULUS
                 self.expect(
                     "wrong_latest_state",
-                    (latest["count"], latest["hash"]) == (len(offsets), value)
-                    and (offsets[-1] == max(observer_states) or not self.final["is_settled"]),
+                    self.is_observer_head(stream, latest["first"], latest)
+                    and (latest["offset"] == max(observer_states) or not self.final["is_settled"]),
                     stream,
                     latest,
                 )
@@ -108,6 +111,7 @@ class ProcessorChecks(DeployRules):
                     stream,
                     latest,
                 )
+        self.check_later_outputs()
         registrations = [
             parse_time(self.records[stream][item["states"]["latest"]["head"]["first"]]["committed_at"])
             for stream, item in self.final["streams"].items()
@@ -224,15 +228,41 @@ class ProcessorChecks(DeployRules):
         states = self.states_by_replacement[stream]
         return states[max(end_offset for end_offset in states if end_offset <= offset)]
 
+    def is_observer_head(self, stream, first_offset, head):
+        """Whether head folds the records from first_offset on. It may lack only outcomes that a rerun has replaced."""
+        offsets = [offset for offset in self.observer_states[stream] if first_offset <= offset <= head["offset"]]
+        omitted_count = len(offsets) - head["count"]
+        replaced = [offset for offset in self.replaced_offsets[stream] if first_offset < offset < head["offset"]]
+        for omitted in itertools.combinations(replaced, omitted_count) if omitted_count >= 0 else []:
+            value = 0
+            for offset in offsets:
+                value = value if offset in omitted else (value * 31 + offset + 1) % MODULUS
+            if value == head["hash"]:
+                return True
+        return False
+
+    def check_later_outputs(self):
+        """Each call emits a mark, so a rerun without an override accepts no event up to the last one with a mark."""
+        for entry in self.requests["bulk"]:
+            if entry["action"] == "rerun" and not entry.get("override"):
+                for item in (item for item in entry["items"] if not item["refusal"]):
+                    sources = [
+                        source
+                        for (stream, source), mark in self.marks.items()
+                        if stream == item["stream"] and mark["time"] < entry["t0"] - 1
+                    ]
+                    self.expect("rerun_after_later_output", max(sources, default=-1) < item["offset"], item)
+
     def check_state(self, stream, processor, state, time, states=None):
         if state:
             head = state.get("head", {})
             states = states or (self.ledger_states if processor == "ledger" else self.observer_states)[stream]
             expected = states.get(head.get("offset"), [])
+            slots = {name: state[name] for name in state if name != "head"}
             self.expect(
                 "wrong_state",
-                (head.get("count"), head.get("hash"), {name: state[name] for name in state if name != "head"})
-                in expected,
+                (head.get("count"), head.get("hash"), slots) in expected
+                or (processor == "observer" and expected and not slots and self.is_observer_head(stream, 0, head)),
                 stream,
                 processor,
                 time,
@@ -334,6 +364,9 @@ class ProcessorChecks(DeployRules):
                     and self.is_type_rolled_back(time)
                     or event["data"]["error"].startswith("The state has stateVersion 2, and the running code has 1.")
                     and self.is_state_version_rolled_back(time)
+                    or event["data"]["error"].startswith(DROPPED_FIELDS_ERROR)
+                    and self.has_rerun_after_skip(earlier)
+                    and self.has_cause_since_decision(earlier, time)
                     or event["data"]["error"].startswith("Rolled-back code has rebuilt the state")
                     and self.has_retry_before_deploy(earlier, time)
                     or event["data"]["error"].startswith("Rolled-back code has rebuilt the state")

@@ -1,6 +1,7 @@
 """Mutations of a ledger record that the checker must report, and valid variants that it must accept."""
 import datetime
 
+from ledger.processor_checks import DROPPED_FIELDS_ERROR
 from recording.record import ACTION, FIRED, PARKED, RECORDED, SETTLED, find_entry
 
 
@@ -62,6 +63,7 @@ def list_conditional_cases():
         for error in ("IllegalStateException", "Only a higher version", "Rolled-back code has rebuilt the state")
     )
     higher = (PARKED, {"event_offset": 0, "error": "The state has stateVersion 2, and the running code has 1."})
+    dropped = (PARKED, {"event_offset": 0, "error": DROPPED_FIELDS_ERROR})
     rerun, decision, skip = (
         (ACTION, {"action": action, "event_offset": 0}) for action in ("rerun", "retry_rebuild", "skip")
     )
@@ -89,6 +91,8 @@ def list_conditional_cases():
             ("other error for an undeclared type", True, [2, 1, extra, failure]),
             ("rerun after a rollback", False, [2, 1, work, rerun, rebuilt]),
             ("rerun without a rollback", True, [1, 2, work, rerun, rebuilt]),
+            ("dropped key after the rerun of a skip", False, [1, work, skip, rerun, 2, dropped]),
+            ("dropped key without a skip", True, [1, work, rerun, 2, dropped]),
             ("other error after a rerun", True, [2, 1, work, rerun, failure]),
             ("rebuild after a rollback", False, [2, work, extra_mark, 3, 1, rebuilt]),
             ("rollback without a rebuild", True, [2, work, extra_mark, 1, 1, rebuilt]),

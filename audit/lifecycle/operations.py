@@ -112,7 +112,8 @@ class Operator(Clients):
             quote(datetime.datetime.fromtimestamp(seconds, datetime.timezone.utc).isoformat())
             for seconds in (until - 12, until)
         )
-        path = f"/v1/processors/pool/rerun?since={since_text}&until={until_text}&"
+        # Every step has an output, and none includes the work of a deferred event.
+        path = f"/v1/processors/pool/rerun?since={since_text}&until={until_text}&override=later_output&"
         deferred_ids = dict(self.deferred_ids)
         entry, items = await self.list_items(path, "items", 1000, "POST", {"comment": "audit"})
         accepted = [(item["stream"], item["offset"]) for item in items if not item["refusal"]]

@@ -79,7 +79,8 @@ class DroppedStateTest extends BuildTestBase {
     assertStreamIsParked(FAILURE_REASON_EVENT_FAILED);
 
     assertThat(runAction(BULK_ACTION_SKIP)).containsExactly("needs_reason");
-    var skip = OperatorRequest.newBuilder().setSkip(ParkedEvent.newBuilder().setProcessorId("main"));
+    var skip =
+        OperatorRequest.newBuilder().setSkip(ParkedEvent.newBuilder().setProcessorId("main"));
     assertThat(fixture.operate(STREAM, skip).getError().getMessage()).startsWith("failure_id:");
     assertThat(getFailure().getReplay()).isTrue();
     selector.setFailureReason(FAILURE_REASON_EVENT_FAILED);

@@ -317,7 +317,10 @@ class LaterOutputTest extends OperatorTestBase {
         .containsExactly("The rerun has discarded: events of type \"note\": 2; timer \"renew\"");
     var listing = ListTimersRequest.newBuilder().setDiscarded(true).setLimit(10);
     assertThat(
-            fixture.send(PartitionRequest.newBuilder().setListTimers(listing)).getTimers().getTimersList())
+            fixture
+                .send(PartitionRequest.newBuilder().setListTimers(listing))
+                .getTimers()
+                .getTimersList())
         .map(TimerView::getName)
         .containsExactly("renew");
   }

@@ -131,7 +131,11 @@ abstract class OperatorTestBase {
   }
 
   void skipEvent(long offset) {
-    var event = ParkedEvent.newBuilder().setProcessorId("main").setEventOffset(offset).setFailureId(getFailure().getReplay() ? getFailure().getFailureId() : 0);
+    var event =
+        ParkedEvent.newBuilder()
+            .setProcessorId("main")
+            .setEventOffset(offset)
+            .setFailureId(getFailure().getReplay() ? getFailure().getFailureId() : 0);
     assertThat(fixture.operate(STREAM, OperatorRequest.newBuilder().setSkip(event)).hasError())
         .isFalse();
   }

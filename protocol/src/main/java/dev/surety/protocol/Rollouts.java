@@ -71,7 +71,9 @@ public final class Rollouts {
           .formatted(version, id);
     }
     Rollout rollout = findRollout(configuration, id);
-    if (rollout == null || version <= registered.getVersion() || isRollback(configuration, rollout, registered, offered)) {
+    if (rollout == null
+        || version <= registered.getVersion()
+        || isRollback(configuration, rollout, registered, offered)) {
       return null;
     }
     if (version != rollout.getVersion()) {

@@ -39,7 +39,8 @@ public final class ProcessorsCommand {
     @Option(
         names = "--failure-id",
         paramLabel = "ID",
-        description = "As `processors failures` shows it. A decision about a rebuild, or the skip of a replay, needs it.")
+        description =
+            "As `processors failures` shows it. A decision about a rebuild, or the skip of a replay, needs it.")
     private @Nullable String failureId;
 
     @Option(
@@ -75,7 +76,8 @@ public final class ProcessorsCommand {
     @Option(
         names = "--reason",
         paramLabel = "REASON",
-        description = "As `processors failures` shows it. A decision about a rebuild, or the skip of a replay, needs it.")
+        description =
+            "As `processors failures` shows it. A decision about a rebuild, or the skip of a replay, needs it.")
     private @Nullable String reason;
 
     Selection narrowSelection(BulkOptions options) {

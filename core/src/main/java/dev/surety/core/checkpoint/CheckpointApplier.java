@@ -1,7 +1,5 @@
 package dev.surety.core.checkpoint;
 
-import dev.surety.core.state.AddedTypes;
-import dev.surety.core.rerun.OutputChecks;
 import dev.surety.core.obligation.ObligationWriter;
 import dev.surety.core.processor.EventOutputs;
 import dev.surety.core.processor.StateChanges;
@@ -16,8 +14,10 @@ import dev.surety.core.replay.RestoreOrder;
 import dev.surety.core.replay.RestoreRecords;
 import dev.surety.core.replay.StateWriters;
 import dev.surety.core.rerun.IndirectOutputs;
+import dev.surety.core.rerun.OutputChecks;
 import dev.surety.core.rerun.ReplacedOutcomes;
 import dev.surety.core.rerun.RerunApplier;
+import dev.surety.core.state.AddedTypes;
 import dev.surety.core.state.CheckpointPhases;
 import dev.surety.core.state.CommandResult;
 import dev.surety.core.state.DerivedIds;

@@ -1,19 +1,19 @@
 package dev.surety.core.checkpoint;
 
-import dev.surety.protocol.Rollouts;
-import dev.surety.core.state.PartitionState;
 import dev.surety.core.processor.Failures;
 import dev.surety.core.processor.RegistrationBounds;
 import dev.surety.core.processor.StateRebuilds;
 import dev.surety.core.processor.TrimmedHistory;
 import dev.surety.core.replay.command.UnnamedFailures;
 import dev.surety.core.state.CommandResult;
+import dev.surety.core.state.PartitionState;
 import dev.surety.core.state.RolloutCounters;
 import dev.surety.core.state.StreamWriter;
 import dev.surety.protocol.Checkpoint;
 import dev.surety.protocol.ProcessorFailure;
 import dev.surety.protocol.ProcessorParked;
 import dev.surety.protocol.RecordFailure;
+import dev.surety.protocol.Rollouts;
 import dev.surety.protocol.Rule;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,7 +33,9 @@ public final class FailureApplier {
       return UnnamedFailures.applyFailure(stream, command);
     }
     Checkpoint checkpoint = stream.findCheckpoint(command.getCondition());
-    if (checkpoint == null || isBarred(stream.state, checkpoint, command.getProcessorVersion()) || isDecided(stream, checkpoint, command)) {
+    if (checkpoint == null
+        || isBarred(stream.state, checkpoint, command.getProcessorVersion())
+        || isDecided(stream, checkpoint, command)) {
       return CommandResult.STALE;
     }
     ProcessorFailure previous = checkpoint.getFailure();

@@ -1,9 +1,6 @@
 package dev.surety.core.checkpoint;
 
 import dev.surety.core.processor.DroppedFields;
-import dev.surety.protocol.Rollouts;
-import dev.surety.protocol.Rollout;
-import dev.surety.protocol.Rule;
 import dev.surety.core.processor.Failures;
 import dev.surety.core.processor.StateRebuilds;
 import dev.surety.core.processor.TrimmedHistory;
@@ -18,6 +15,9 @@ import dev.surety.protocol.FailureReason;
 import dev.surety.protocol.ParkedEvent;
 import dev.surety.protocol.ProcessorDefinition;
 import dev.surety.protocol.ProcessorFailure;
+import dev.surety.protocol.Rollout;
+import dev.surety.protocol.Rollouts;
+import dev.surety.protocol.Rule;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,9 +1,9 @@
 package dev.surety.core.checkpoint;
 
-import dev.surety.core.state.AddedTypes;
 import dev.surety.core.processor.StateRebuilds;
 import dev.surety.core.processor.TrimmedHistory;
 import dev.surety.core.replay.StateWriters;
+import dev.surety.core.state.AddedTypes;
 import dev.surety.core.state.CheckpointPhases;
 import dev.surety.core.state.CommandResult;
 import dev.surety.core.state.PartitionState;

@@ -1,6 +1,5 @@
 package dev.surety.core.dispatch;
 
-import dev.surety.core.state.AddedTypes;
 import dev.surety.core.processor.Build;
 import dev.surety.core.processor.RegistrationBounds;
 import dev.surety.core.processor.TimerOwnership;
@@ -8,6 +7,7 @@ import dev.surety.core.record.EventFilter;
 import dev.surety.core.record.RecordEvents;
 import dev.surety.core.rerun.ReplacedOutcomes;
 import dev.surety.core.rerun.RerunSelection;
+import dev.surety.core.state.AddedTypes;
 import dev.surety.core.state.PartitionState;
 import dev.surety.core.state.StreamKeys;
 import dev.surety.protocol.Checkpoint;
@@ -111,7 +111,8 @@ final class DeliveryReader {
         readBytes += record.getSerializedSize();
         AddedTypes.Treatment treatment = AddedTypes.getTreatment(checkpoint, offset, record);
         if (treatment == AddedTypes.Treatment.OMIT
-            || (treatment == AddedTypes.Treatment.REPLAY && !EventFilter.matches(processor, record))) {
+            || (treatment == AddedTypes.Treatment.REPLAY
+                && !EventFilter.matches(processor, record))) {
           offset++;
           continue;
         }

@@ -56,7 +56,8 @@ public final class Dispatcher {
     deliveries =
         new DeliveryTracker(context, hosts, new ResultCommitter(hosts, merger, onCommitSubmitted));
     scheduler =
-        new HostScheduler(context, hosts, new HostSteps(context, hosts, deliveries, rebuildDelays), merger);
+        new HostScheduler(
+            context, hosts, new HostSteps(context, hosts, deliveries, rebuildDelays), merger);
     reporter = new RunningProcessorReporter(context, () -> selectionConfiguration = null);
   }
 

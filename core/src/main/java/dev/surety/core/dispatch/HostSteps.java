@@ -35,7 +35,11 @@ final class HostSteps {
   /** Starts at a random value, so that no two leaders use the same epoch. */
   private long nextEpoch;
 
-  HostSteps(LeaderContext context, HostTable hosts, DeliveryTracker deliveries, RebuildDelays rebuildDelays) {
+  HostSteps(
+      LeaderContext context,
+      HostTable hosts,
+      DeliveryTracker deliveries,
+      RebuildDelays rebuildDelays) {
     this.rebuildDelays = rebuildDelays;
     this.context = context;
     this.hosts = hosts;

@@ -47,8 +47,9 @@ final class ParkErrors {
                   ? "Or skip to cancel the rebuild, which has not begun. The event runs in both cases"
                   : "Or retry to rebuild with the running code, which is correct only if its state depends on nothing but the stream's events");
       case FAILURE_REASON_STATE_REBUILT ->
-          (checkpoint.getHasStateFields() ? "Another build has rebuilt the state without some of its keys or fields, and that may" :
-"Rolled-back code has rebuilt the state, or one of several builds of a version has, and that may")
+          (checkpoint.getHasStateFields()
+                  ? "Another build has rebuilt the state without some of its keys or fields, and that may"
+                  : "Rolled-back code has rebuilt the state, or one of several builds of a version has, and that may")
               + " have dropped what other code had stored. Retry to rebuild it with"
               + " the running code, which can mark an effect as done without causing it. Or skip the"
               + " rebuild to keep the state, which can repeat an effect. The event runs in both cases";

@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Starts, changes and ends the rollout of one version to a share of a processor's streams.
  *
- * <p>Until the rollout ends, only a rollback or its undo changes the registered version, and no other new version gets
- * events. Only a new rollout lifts the bar on an aborted version.
+ * <p>Until the rollout ends, only a rollback or its undo changes the registered version, and no
+ * other new version gets events. Only a new rollout lifts the bar on an aborted version.
  */
 final class RolloutRules {
   /** Of all processors together. The oldest is dropped. */

@@ -10,9 +10,9 @@ import dev.surety.protocol.PendingTimer;
 import dev.surety.protocol.TimerReference;
 
 /**
- * The timers that imported events and reruns would have left pending. They never fire, and are stored so that
- * an import can report them and an operator can restore them. Any later change of a timer with the
- * same name removes the entry.
+ * The timers that imported events and reruns would have left pending. They never fire, and are
+ * stored so that an import can report them and an operator can restore them. Any later change of a
+ * timer with the same name removes the entry.
  *
  * <p>A restore refuses a timer as {@code behind} while its processor has events to process, and as
  * {@code pending} if a live event has set one with that name.

@@ -1,6 +1,5 @@
 package dev.surety.core.processor;
 
-import dev.surety.protocol.TimerOrigin;
 import dev.surety.core.record.TraceContexts;
 import dev.surety.core.state.DerivedIds;
 import dev.surety.core.state.StreamWriter;
@@ -9,6 +8,7 @@ import dev.surety.protocol.EventOutput;
 import dev.surety.protocol.ObligationRecorded;
 import dev.surety.protocol.Rule;
 import dev.surety.protocol.StreamRecord;
+import dev.surety.protocol.TimerOrigin;
 import dev.surety.protocol.TraceContext;
 
 /** Derives the contents of records from an event's output, for a first run and a rerun alike. */

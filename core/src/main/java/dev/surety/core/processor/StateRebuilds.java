@@ -1,6 +1,5 @@
 package dev.surety.core.processor;
 
-import dev.surety.protocol.Rule;
 import dev.surety.core.replay.Builds;
 import dev.surety.core.state.PartitionState;
 import dev.surety.core.state.StateHashes;
@@ -12,6 +11,7 @@ import dev.surety.protocol.Commit;
 import dev.surety.protocol.ProcessorDefinition;
 import dev.surety.protocol.RerunPhase;
 import dev.surety.protocol.ResetState;
+import dev.surety.protocol.Rule;
 import dev.surety.protocol.StateEntry;
 import java.util.List;
 import java.util.Objects;
@@ -70,7 +70,8 @@ public final class StateRebuilds {
     keepState(result);
     assignRebuild(state, previous, result, command.getProcessorVersion(), command.getBuildId());
     if (getLastRebuilderId(previous) != command.getBuildId()) {
-      if ((result.hasRebuildAtVersion() || result.getHasStateFields()) && isComparable(state, previous)) {
+      if ((result.hasRebuildAtVersion() || result.getHasStateFields())
+          && isComparable(state, previous)) {
         result.setRerunStateDifference(previous.getRerunStateDifference());
       } else {
         result.clearRerunStateDifference();

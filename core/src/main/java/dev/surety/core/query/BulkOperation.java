@@ -220,7 +220,8 @@ final class BulkOperation {
     FailureReason reason = Failures.getReason(failure);
     boolean hasFailureIds = state.hasCommitted(Rule.FAILURE_IDS);
     if (hasFailureIds
-        && (Failures.decidesRebuild(reason) || (skips && FailureDecisions.discardsState(state, checkpoint)))
+        && (Failures.decidesRebuild(reason)
+            || (skips && FailureDecisions.discardsState(state, checkpoint)))
         && request.getSelector().getFailureReason() != reason) {
       item.setRefusal("needs_reason");
     } else if (hasFailureIds

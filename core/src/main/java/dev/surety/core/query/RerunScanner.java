@@ -1,10 +1,10 @@
 package dev.surety.core.query;
 
-import dev.surety.core.rerun.LaterOutputs;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.surety.core.processor.RegistrationBounds;
 import dev.surety.core.processor.TrimmedHistory;
 import dev.surety.core.record.EventFilter;
+import dev.surety.core.rerun.LaterOutputs;
 import dev.surety.core.rerun.RerunRules;
 import dev.surety.core.rerun.UnmarkedFollowUps;
 import dev.surety.core.rerun.UnmarkedIndirectOutputs;
@@ -37,7 +37,11 @@ import org.jspecify.annotations.Nullable;
 final class RerunScanner {
   /** Receives one stream's command, and the page's items for its events. */
   interface Submitter {
-    void submitRerun(String stream, RequestRerun.Builder rerun, List<BulkItem.Builder> items, boolean isLastPage);
+    void submitRerun(
+        String stream,
+        RequestRerun.Builder rerun,
+        List<BulkItem.Builder> items,
+        boolean isLastPage);
   }
 
   private static final int MAX_STREAM_COUNT = 128;
@@ -169,7 +173,8 @@ final class RerunScanner {
                 keys,
                 processor.getId(),
                 position.getOutputSearchBuilder(),
-                recordOffset -> readRecord(keys, recordOffset), this::mayBeSelected)
+                recordOffset -> readRecord(keys, recordOffset),
+                this::mayBeSelected)
             : null;
     List<BulkItem.Builder> items = new ArrayList<>();
     long offset = position.getEventOffset();
@@ -233,7 +238,8 @@ final class RerunScanner {
                   .setOverridden(overrides.contains(RerunRules.LATER_OUTPUT)));
     }
     // The next page may never be requested, and each accepted event must run.
-    rerun.setStartsRebuild(laterOutputs != null ? !items.isEmpty() : isLastPage && position.getHasMarks());
+    rerun.setStartsRebuild(
+        laterOutputs != null ? !items.isEmpty() : isLastPage && position.getHasMarks());
     if (!items.isEmpty() || (isLastPage && position.getHasMarks())) {
       submitter.submitRerun(keys.getStream(), rerun, items, isLastPage);
     }

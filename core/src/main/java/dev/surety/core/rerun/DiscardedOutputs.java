@@ -59,7 +59,9 @@ final class DiscardedOutputs {
               processorId,
               change,
               ids.deriveTimerId(index),
-              EventOutputs.createTimerOrigin(commit, output).setBuildId(commit.getBuildId()).build(),
+              EventOutputs.createTimerOrigin(commit, output)
+                  .setBuildId(commit.getBuildId())
+                  .build(),
               trace,
               origin);
       if (change.hasDueAtMs()) {

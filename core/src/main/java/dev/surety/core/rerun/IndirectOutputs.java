@@ -1,8 +1,5 @@
 package dev.surety.core.rerun;
 
-import org.jspecify.annotations.Nullable;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import dev.surety.core.record.EventFilter;
 import dev.surety.core.state.StreamKeys;
 import dev.surety.core.state.StreamWriter;
@@ -14,8 +11,11 @@ import dev.surety.protocol.IndirectOutput;
 import dev.surety.protocol.Rule;
 import dev.surety.protocol.StreamRecord;
 import dev.surety.protocol.TimerChange;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Remembers the emitted events and timers through which an event can have had an effect. A rerun
@@ -57,7 +57,9 @@ public final class IndirectOutputs {
     }
   }
 
-  /** Whether {@code rerun} has obligations, and lacks an emitted event or timer of the first run. */
+  /**
+   * Whether {@code rerun} has obligations, and lacks an emitted event or timer of the first run.
+   */
   static boolean mayRepeatEffect(StreamWriter stream, String processorId, EventOutput rerun) {
     IndirectOutput first =
         rerun.getObligationsCount() == 0

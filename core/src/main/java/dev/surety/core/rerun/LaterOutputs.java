@@ -1,7 +1,5 @@
 package dev.surety.core.rerun;
 
-import dev.surety.protocol.RerunMark;
-import java.util.function.Predicate;
 import dev.surety.core.record.EventFilter;
 import dev.surety.core.record.RecordEvents;
 import dev.surety.core.state.PartitionState;
@@ -11,10 +9,12 @@ import dev.surety.core.state.StreamWriter;
 import dev.surety.protocol.Checkpoint;
 import dev.surety.protocol.ObligationRecorded;
 import dev.surety.protocol.OutputSearch;
+import dev.surety.protocol.RerunMark;
 import dev.surety.protocol.StreamRecord;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -172,7 +172,8 @@ public final class LaterOutputs {
   private boolean keepsOutcome(long offset, ObligationRecorded recorded) {
     if (!recorded.getProcessorId().equals(processorId)
         || checkpoints.stream()
-            .noneMatch(checkpoint -> OutcomeReceivers.mayReceiveOutcomes(stream.state, checkpoint))) {
+            .noneMatch(
+                checkpoint -> OutcomeReceivers.mayReceiveOutcomes(stream.state, checkpoint))) {
       return false;
     }
     var rules = new RerunRules(stream, processorId);

@@ -55,8 +55,8 @@ final class OutcomeReceivers {
   }
 
   /**
-   * Records in {@code settled}, which a rerun replaces, who has received it. Makes the deliveries of
-   * the others stale, because they may contain it.
+   * Records in {@code settled}, which a rerun replaces, who has received it. Makes the deliveries
+   * of the others stale, because they may contain it.
    */
   static void recordReplacement(
       StreamWriter stream, ObligationRecorded recorded, ObligationSettled.Builder settled) {

@@ -192,7 +192,8 @@ public final class RerunApplier {
   }
 
   /** Lets {@code request} join the rerun of its version, or replace that of another version. */
-  private static void addRequestId(Checkpoint.Builder checkpoint, RequestRerun request, boolean isContinued) {
+  private static void addRequestId(
+      Checkpoint.Builder checkpoint, RequestRerun request, boolean isContinued) {
     boolean wasScanning = CheckpointPhases.isScanningKeys(checkpoint);
     if (checkpoint.hasRerunVersion()
         && checkpoint.getRerunVersion() != request.getProcessorVersion()) {
@@ -261,12 +262,14 @@ public final class RerunApplier {
     long offset = output.getSourceOffset();
     var rules = new RerunRules(stream, processorId);
     RerunMark mark = Objects.requireNonNull(rules.findMark(offset));
-    RerunMark.Builder result = mark.toBuilder().clearPendingVersion().clearRequestIds().clearOutputCheck();
+    RerunMark.Builder result =
+        mark.toBuilder().clearPendingVersion().clearRequestIds().clearOutputCheck();
     if (mark.getRequestIdsCount() > 0) {
       removeSkippedOffsets(stream, processorId, List.of(offset));
     }
     // A resubmit, late evidence or a restore may have followed the request.
-    RerunRules.Refusal refusal = rules.findCheckedRefusal(offset, mark, commit.getProcessorVersion());
+    RerunRules.Refusal refusal =
+        rules.findCheckedRefusal(offset, mark, commit.getProcessorVersion());
     if (refusal != null) {
       recordRefusal(stream, processorId, offset, refusal.reason());
     } else if (isTimerOfNewerBuild(stream, commit, offset)) {

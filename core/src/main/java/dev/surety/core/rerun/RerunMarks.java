@@ -1,13 +1,13 @@
 package dev.surety.core.rerun;
 
-import dev.surety.protocol.Rule;
-import dev.surety.protocol.ObligationSettled;
 import dev.surety.core.record.EventFilter;
 import dev.surety.core.state.StreamWriter;
 import dev.surety.core.store.Key;
 import dev.surety.protocol.Checkpoint;
 import dev.surety.protocol.ObligationRecorded;
+import dev.surety.protocol.ObligationSettled;
 import dev.surety.protocol.RerunMark;
+import dev.surety.protocol.Rule;
 import dev.surety.protocol.StreamRecord;
 import java.util.List;
 
@@ -38,7 +38,10 @@ public final class RerunMarks {
     }
     for (Checkpoint checkpoint : checkpoints) {
       String processorId = checkpoint.getProcessorId();
-      if (EventFilter.wasDeclared(stream.state.getProcessor(processorId), stream.state.getDeployment(processorId), trimmed)) {
+      if (EventFilter.wasDeclared(
+          stream.state.getProcessor(processorId),
+          stream.state.getDeployment(processorId),
+          trimmed)) {
         deleteMark(processorId, offset, offset);
         IndirectOutputs.deleteOutput(stream, processorId, offset);
       }

@@ -1,6 +1,5 @@
 package dev.surety.core.rerun;
 
-import java.util.TreeSet;
 import dev.surety.core.obligation.OutcomeResolutions;
 import dev.surety.core.processor.TimerOwnership;
 import dev.surety.core.replay.CodeRevision;
@@ -25,6 +24,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which of a stream's events one processor may run again. It changes nothing. */
@@ -259,20 +259,20 @@ public final class RerunRules {
 
   /** Checks only the obligation {@code recorded}, which is at {@code offset}. */
   @Nullable Refusal findPossibleEffect(long offset, ObligationRecorded recorded) {
-      if (!recorded.hasSettledOffset()) {
-        return new Refusal("open", offset);
-      }
-      if (OutcomeResolutions.requiresDenial(stream.state, stream.keys, offset)) {
-        return new Refusal("predates_restore", offset);
-      }
-      if (!OutcomeResolutions.isAbsenceProven(stream, recorded) && !isDenied(recorded)) {
-        return new Refusal(
-            OutcomeResolutions.isKnownToBeFulfilled(stream, recorded) ? "fulfilled" : "unproven",
-            offset);
-      }
-      if (OutcomeResolutions.getSettled(stream, recorded).getFollowedUp()) {
-        return new Refusal("followed_up", offset);
-      }
+    if (!recorded.hasSettledOffset()) {
+      return new Refusal("open", offset);
+    }
+    if (OutcomeResolutions.requiresDenial(stream.state, stream.keys, offset)) {
+      return new Refusal("predates_restore", offset);
+    }
+    if (!OutcomeResolutions.isAbsenceProven(stream, recorded) && !isDenied(recorded)) {
+      return new Refusal(
+          OutcomeResolutions.isKnownToBeFulfilled(stream, recorded) ? "fulfilled" : "unproven",
+          offset);
+    }
+    if (OutcomeResolutions.getSettled(stream, recorded).getFollowedUp()) {
+      return new Refusal("followed_up", offset);
+    }
     return null;
   }
 

@@ -34,7 +34,9 @@ public final class RerunSelection {
     if (isInKeyScan()) {
       return Math.min(checkpoint.getPendingEnd(), checkpoint.getKeyScanEndOffset());
     }
-    return (checkpoint.hasRerunVersion() || checkpoint.hasRerunStateDifference() || checkpoint.getHasStateFields())
+    return (checkpoint.hasRerunVersion()
+                || checkpoint.hasRerunStateDifference()
+                || checkpoint.getHasStateFields())
             && checkpoint.getCursor() < checkpoint.getRebuildUntilOffset()
         ? Math.min(checkpoint.getPendingEnd(), checkpoint.getRebuildUntilOffset())
         : checkpoint.getPendingEnd();
@@ -62,7 +64,9 @@ public final class RerunSelection {
   /** Whether the processor does not get {@code record}, although it declares its type. */
   public boolean isOmitted(long offset, StreamRecord record) {
     if (ReplacedOutcomes.isOmitted(state, keys, checkpoint.getProcessorId(), offset, record)
-        || (checkpoint.getSkippedReplayOffsetsCount() > 0 && checkpoint.getSkippedReplayOffsetsList().contains(offset) && !isPending(offset))
+        || (checkpoint.getSkippedReplayOffsetsCount() > 0
+            && checkpoint.getSkippedReplayOffsetsList().contains(offset)
+            && !isPending(offset))
         || (scanning && isOwnOutcome(record) && isPending(getSourceOffset(record)))
         // The commit of another version only ends the scan.
         || (isInKeyScan() && !running)) {

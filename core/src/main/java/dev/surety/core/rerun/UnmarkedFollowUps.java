@@ -82,6 +82,7 @@ public record UnmarkedFollowUps(
   }
 
   private boolean wasDeclared(StreamRecord outcome) {
-    return EventFilter.wasDeclared(state.getProcessor(processorId), state.getDeployment(processorId), outcome);
+    return EventFilter.wasDeclared(
+        state.getProcessor(processorId), state.getDeployment(processorId), outcome);
   }
 }

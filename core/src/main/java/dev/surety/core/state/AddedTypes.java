@@ -1,12 +1,12 @@
 package dev.surety.core.state;
 
-import dev.surety.protocol.StreamHead;
 import dev.surety.core.record.EventFilter;
 import dev.surety.protocol.Checkpoint;
 import dev.surety.protocol.Declarations;
 import dev.surety.protocol.DeclaredTypes;
 import dev.surety.protocol.ProcessorDefinition;
 import dev.surety.protocol.ProcessorDeployment;
+import dev.surety.protocol.StreamHead;
 import dev.surety.protocol.StreamRecord;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -15,8 +15,8 @@ import java.util.Set;
 
 /**
  * Records the event types under which a backlog was appended, so that a type which a deploy adds
- * causes no first run of an earlier event, however far the processor is behind. Events that wait for
- * a worker also count as appended under each declaration up to the first one that runs.
+ * causes no first run of an earlier event, however far the processor is behind. Events that wait
+ * for a worker also count as appended under each declaration up to the first one that runs.
  */
 public final class AddedTypes {
   /** Beyond this, the two oldest entries are merged, so no event that was pending is omitted. */

@@ -91,8 +91,11 @@ public final class DeploymentRules {
     Deployments.Builder result = next.toBuilder();
     for (int index = 0; index < processors.size(); index++) {
       boolean isNew = index >= oldProcessors.size();
-      if (!isNew && Declarations.haveSameTypes(oldProcessors.get(index), processors.get(index))
-          && old.getProcessors(index).getRolledBackEventTypesList().equals(next.getProcessors(index).getRolledBackEventTypesList())) {
+      if (!isNew
+          && Declarations.haveSameTypes(oldProcessors.get(index), processors.get(index))
+          && old.getProcessors(index)
+              .getRolledBackEventTypesList()
+              .equals(next.getProcessors(index).getRolledBackEventTypesList())) {
         continue;
       }
       if (!isNew) {
@@ -102,7 +105,9 @@ public final class DeploymentRules {
             oldProcessors.get(index),
             next.getGeneration());
       }
-      result.getProcessorsBuilder(index).setAwaitsFirstWorker(next.getProcessors(index).hasAbsenceGeneration());
+      result
+          .getProcessorsBuilder(index)
+          .setAwaitsFirstWorker(next.getProcessors(index).hasAbsenceGeneration());
     }
     return result.build();
   }

@@ -171,7 +171,8 @@ public final class HeadUpdater {
       String processorId,
       ProcessorDeployment deployment) {
     int index = findCheckpointIndex(head, processorId);
-    if (index < 0 || stored.getGeneration() >= deployment.getReplacedTypesList().getLast().getEnd()) {
+    if (index < 0
+        || stored.getGeneration() >= deployment.getReplacedTypesList().getLast().getEnd()) {
       return;
     }
     boolean isInAbsence =

@@ -1,6 +1,5 @@
 package dev.surety.core.state;
 
-import java.util.List;
 import dev.surety.core.port.TimeRange;
 import dev.surety.core.record.EventFilter;
 import dev.surety.core.store.BufferedStore;
@@ -17,6 +16,7 @@ import dev.surety.protocol.StreamHead;
 import dev.surety.protocol.StreamRecord;
 import dev.surety.protocol.TrimState;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -178,7 +178,8 @@ public final class StreamWriter {
           .getOutcomeLog()
           .appendOutcome(keys.getStream(), record.getObligationSettled(), record.getTimeMs());
     }
-    if (record.getObligationNote().getFinding().getKind() == OutcomeKind.OUTCOME_KIND_FULFILLED || record.getObligationRecorded().hasResubmittedFromOffset()) {
+    if (record.getObligationNote().getFinding().getKind() == OutcomeKind.OUTCOME_KIND_FULFILLED
+        || record.getObligationRecorded().hasResubmittedFromOffset()) {
       recordPossibleEffect(offset, record);
     }
     if (state.hasBarrier() && isUnfulfilledOutcome(record)) {

@@ -243,7 +243,9 @@ final class DeployChecker {
   /** Before feature version 4, a processor that is behind has not passed the newest events. */
   void recordBacklog(String stream, PartitionState state) {
     Checkpoint checkpoint = state.findCheckpoint(new StreamKeys(stream), LedgerBuild.ID);
-    if (checkpoint != null && state.isBehind(checkpoint) && getHistory(stream).predatesFourthVersion) {
+    if (checkpoint != null
+        && state.isBehind(checkpoint)
+        && getHistory(stream).predatesFourthVersion) {
       listEvents(stream).forEach(event -> event.mustBePassed &= event.offset >= 0);
     }
   }

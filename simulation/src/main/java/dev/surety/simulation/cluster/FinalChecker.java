@@ -165,7 +165,8 @@ final class FinalChecker {
     for (int offset = startOffset; offset < records.size(); offset++) {
       RerunChecker.Receipt receipt = checker.reruns.getReceipt(stream, processorId, offset);
       if (filter.test(records.get(offset)) && receipt != RerunChecker.Receipt.OMITTED) {
-        Set<Long> next = new HashSet<>(receipt == RerunChecker.Receipt.EITHER ? expected : Set.of());
+        Set<Long> next =
+            new HashSet<>(receipt == RerunChecker.Receipt.EITHER ? expected : Set.of());
         for (long hash : expected) {
           next.add(SimulatedProcessors.addOffset(hash, offset));
         }

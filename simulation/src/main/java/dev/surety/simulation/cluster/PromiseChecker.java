@@ -1,22 +1,22 @@
 package dev.surety.simulation.cluster;
 
-import dev.surety.protocol.Command;
-import java.util.HashSet;
-import java.util.Set;
 import dev.surety.core.apply.StateMachine;
 import dev.surety.core.state.CommandResult;
 import dev.surety.core.state.PartitionState;
 import dev.surety.core.state.StateObserver;
 import dev.surety.core.state.StreamKeys;
 import dev.surety.core.store.MemoryStore;
+import dev.surety.protocol.Command;
 import dev.surety.protocol.CommandBatch;
 import dev.surety.protocol.ObligationId;
 import dev.surety.protocol.StreamHash;
 import dev.surety.protocol.StreamRecord;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Follows the committed logs with replicas of its own, which never crash, and passes each entry,

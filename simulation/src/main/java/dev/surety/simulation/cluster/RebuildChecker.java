@@ -1,6 +1,5 @@
 package dev.surety.simulation.cluster;
 
-import java.util.regex.Pattern;
 import static dev.surety.simulation.cluster.PromiseChecker.require;
 
 import com.google.protobuf.ByteString;
@@ -19,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,20 +1,20 @@
 package dev.surety.simulation.cluster;
 
-import dev.surety.protocol.Rule;
-import dev.surety.protocol.ObligationId;
-import dev.surety.protocol.Checkpoint;
-import dev.surety.core.state.StreamKeys;
-import dev.surety.core.state.PartitionState;
-import java.util.HashSet;
-import java.util.Set;
 import static dev.surety.simulation.cluster.PromiseChecker.require;
 
+import dev.surety.core.state.PartitionState;
+import dev.surety.core.state.StreamKeys;
+import dev.surety.protocol.Checkpoint;
+import dev.surety.protocol.ObligationId;
 import dev.surety.protocol.ObligationRecorded;
+import dev.surety.protocol.Rule;
 import dev.surety.protocol.StreamRecord;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 
 /** Checks that at most one run of each event has effects, and no run of an imported event. */
 final class RerunChecker {
@@ -56,7 +56,8 @@ final class RerunChecker {
     require(recorded.hasProcessorVersion(), "obligation without a version", recorded);
     Run run =
         new Run(
-            recorded.getProcessorId() + "/" + source.getEvent().getId(), recorded.getRerun() ? recorded.getProcessorVersion() : -1);
+            recorded.getProcessorId() + "/" + source.getEvent().getId(),
+            recorded.getRerun() ? recorded.getProcessorVersion() : -1);
     if (recorded.hasResubmittedFromOffset()) {
       run = getRun(records.get((int) recorded.getResubmittedFromOffset()).getObligationRecorded());
     } else if (recorded.getRerun()) {

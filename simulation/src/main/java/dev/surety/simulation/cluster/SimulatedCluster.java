@@ -1,10 +1,10 @@
 package dev.surety.simulation.cluster;
 
-import dev.surety.core.rerun.RerunRules;
 import dev.surety.core.leader.PartitionSettings;
 import dev.surety.core.leader.PartitionSettings.BackfillPace;
 import dev.surety.core.metadata.MetadataRules;
 import dev.surety.core.metadata.RegistrationPolicy;
+import dev.surety.core.rerun.RerunRules;
 import dev.surety.core.schedule.IssuerLease;
 import dev.surety.core.state.Table;
 import dev.surety.protocol.ClusterConfiguration;

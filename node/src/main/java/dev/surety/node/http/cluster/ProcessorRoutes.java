@@ -1,8 +1,7 @@
 package dev.surety.node.http.cluster;
 
-import dev.surety.protocol.Rollouts;
-import dev.surety.core.rerun.RerunRules;
 import com.google.protobuf.ByteString;
+import dev.surety.core.rerun.RerunRules;
 import dev.surety.node.http.ApiContext;
 import dev.surety.node.http.ApiException;
 import dev.surety.node.http.BulkSource;
@@ -24,6 +23,7 @@ import dev.surety.protocol.PartitionRequest;
 import dev.surety.protocol.ProcessorDefinition;
 import dev.surety.protocol.RerunPosition;
 import dev.surety.protocol.Rollout;
+import dev.surety.protocol.Rollouts;
 import dev.surety.protocol.Rule;
 import dev.surety.protocol.Selector;
 import java.util.EnumSet;
