@@ -75,6 +75,7 @@ final class EvidenceMessages {
             .setCode(encodeCode(evidence.code(), redactor))
             .setMisconfigured(evidence.kind() == Kind.APPLIED_BUT_MISCONFIGURED)
             .setAttemptOnly(evidence.kind() == Kind.DECLINED_REQUEST)
+            .setAnswered(evidence.kind() == Kind.UNKNOWN)
             .setReportsState(evidence.qualifiers().contains(Qualifier.REPORTS_STATE))
             .setInconclusive(evidence.kind() == Kind.INCONCLUSIVE)
             .setReplayed(evidence.kind() == Kind.REFUSED && HttpStatuses.isReplayed(response))

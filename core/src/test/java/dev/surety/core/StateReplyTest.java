@@ -94,6 +94,33 @@ class StateReplyTest extends EffectTestBase {
         .isNotEqualTo(getSettingsId("a"));
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, true, failed/invalid", "false, true, in_doubt", "true, false, in_doubt"})
+  void sendsThatNeverTakeEffectEndOnlyWhileOtherWorkSucceeds(
+      boolean othersSucceed, boolean isAnswered, String expectedState) {
+    fixture = new PartitionFixture(LOOKUP);
+    fixture.changeProvider(provider -> provider.setRefusalTimeoutMs(60_000));
+    fixture.replyTemplate = call -> Evidence.newBuilder().setAnswered(isAnswered).build();
+    fixture.provider =
+        call ->
+            call.kind() != CALL_KIND_SEND
+                ? EvidenceKind.EVIDENCE_KIND_ABSENT
+                : call.id().stream().equals("s") || !othersSucceed
+                    ? EVIDENCE_KIND_UNKNOWN
+                    : EVIDENCE_KIND_APPLIED;
+    recordObligation("s");
+
+    for (int index = 0; index < 20; index++) {
+      if (index == 12) {
+        assertThat(getState("s")).isEqualTo("in_doubt");
+      }
+      recordObligation("other-" + index);
+      advanceSeconds(5);
+    }
+
+    assertThat(getState("s")).isEqualTo(expectedState);
+  }
+
   private String getSettingsId(String stream) {
     return fixture.getObligation(stream, 1).getPinnedSettingsId();
   }

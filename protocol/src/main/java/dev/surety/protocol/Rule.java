@@ -92,6 +92,8 @@ public enum Rule {
 
   /** An abort can end the doubt after a closed key window or an inconclusive reply. */
   ABORT_AS_PROOF(2),
+  /** A proof of absence can fail an obligation whose sends never take effect. */
+  BOUNDED_RETRIES(4),
   /** An obligation records that its attempts refuse nested payload values that they cannot send. */
   CHECKED_NESTED_FIELDS(4),
   /** An obligation records that its attempts refuse unknown payload fields. */
@@ -102,6 +104,8 @@ public enum Rule {
    * A rejection can have a code and concern only its attempt, and a result may have up to 1 MiB.
    */
   DETAILED_OUTCOMES(3),
+  /** An operator's decision holds the lane while an open attempt can overtake the next effect. */
+  HOLD_AFTER_DECISION(4),
   /** Lane heads and deadlines are indexed. */
   OBLIGATION_INDEXES(3),
   /** An overdue doubt that its policy forbids to resend is final once its attempts have lapsed. */

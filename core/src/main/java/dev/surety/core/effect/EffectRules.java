@@ -202,6 +202,24 @@ public final class EffectRules {
         && mayHaveEffect(settled);
   }
 
+  /**
+   * Like {@link #holdsLane}, for an operator's decision. Nothing shows whether the operations of a
+   * contract with keys are only idempotent. Without resends, the one request has arrived if it is
+   * fulfilled. A denial follows the lapse.
+   */
+  public static boolean holdsLaneAfterDecision(
+      OpenObligation settled, Contract contract, Outcome outcome) {
+    boolean mayArriveLater =
+        outcome.getKind() == OutcomeKind.OUTCOME_KIND_FULFILLED
+            ? Contracts.allowsResends(contract)
+            : outcome.getCause() == Cause.CAUSE_OUTCOME_UNKNOWN;
+    return mayArriveLater
+        && contract.hasRequestLifetimeMs()
+        && !settled.getWithheld()
+        && !settled.hasPreviousOffset()
+        && !Attempts.haveLapsed(settled, List.of());
+  }
+
   /** Whether only an abort can prove the outcome of a doubt that is not withdrawn. */
   public static boolean needsAbortForProof(OpenObligation obligation, Contract contract) {
     return contract.getAbort()

@@ -159,7 +159,15 @@ public final class EvidenceRules {
           keepOpen(answered);
       case EVIDENCE_KIND_PENDING ->
           keepOpen(contract.hasLookupLagMs() ? markAccepted(answered, evidence) : answered);
-      case EVIDENCE_KIND_ABSENT -> keepOpen(applyAbsent(answered, contract, evidence));
+      case EVIDENCE_KIND_ABSENT -> {
+        OpenObligation result = applyAbsent(answered, contract, evidence);
+        yield evidence.getEndsRetries()
+                && EffectRules.mayHaveEffect(answered)
+                && !EffectRules.mayHaveEffect(result)
+                && !EffectRules.isWithdrawn(result)
+            ? new Transition(result, createRejection(Cause.CAUSE_INVALID, evidence))
+            : keepOpen(result);
+      }
       case EVIDENCE_KIND_UNKNOWN, EVIDENCE_KIND_PREPARED, EVIDENCE_KIND_MORE_PAGES, UNRECOGNIZED ->
           keepOpen(answered);
     };

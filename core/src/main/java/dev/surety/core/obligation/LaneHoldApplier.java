@@ -14,7 +14,9 @@ import dev.surety.protocol.LaneEnds;
 import dev.surety.protocol.LaneHold;
 import dev.surety.protocol.ObligationRequest;
 import dev.surety.protocol.OpenObligation;
+import dev.surety.protocol.Outcome;
 import dev.surety.protocol.ReviewLaneHold;
+import dev.surety.protocol.Rule;
 import dev.surety.protocol.StreamRecord;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +55,16 @@ public final class LaneHoldApplier {
         createKey(stream, settled),
         LaneHold.newBuilder().setOffset(offset).setObligation(obligation).build());
     stream.observer.onLaneHeld(stream.keys.getStream(), settled.getProvider(), settled.getTarget());
+  }
+
+  /** Must be called before an operator's {@code outcome} is recorded. */
+  public static void holdLaneAfterDecision(
+      StreamWriter stream, long offset, OpenObligation obligation, Outcome outcome) {
+    if (stream.state.isApplying(Rule.HOLD_AFTER_DECISION)
+        && EffectRules.holdsLaneAfterDecision(
+            obligation, stream.state.getProvider(obligation).getContract(), outcome)) {
+      holdLane(stream, offset, obligation);
+    }
   }
 
   public static CommandResult applyReview(StreamWriter stream, ReviewLaneHold command) {

@@ -67,6 +67,12 @@ final class EvidenceBuilder {
           .setResultAbridged(true);
     }
 
+    evidence.clearAnswered();
+    if (call.kind() == CallKind.CALL_KIND_SEND
+        && reply.getKind() == EvidenceKind.EVIDENCE_KIND_UNKNOWN) {
+      call.getProgress().absences.recordSend(reply.getAnswered());
+    }
+
     if (call.kind() == CallKind.CALL_KIND_PREPARE) {
       evidence
           .setProviderVersion(call.provider().getVersion())
@@ -144,8 +150,36 @@ final class EvidenceBuilder {
       observed.add(Observation.OTHER_WORK_SUCCEEDS);
     }
     observeRetention(call, evidence, startNs, isLeader, observed);
-    return ReplyRules.interpretReply(
-        call.obligation(), call.provider().getContract(), evidence, observed::contains);
+    return limitRetries(
+        call,
+        ReplyRules.interpretReply(
+            call.obligation(), call.provider().getContract(), evidence, observed::contains));
+  }
+
+  private Evidence limitRetries(Call call, Evidence evidence) {
+    OpenObligation obligation = call.obligation();
+    if (evidence.getKind() != EvidenceKind.EVIDENCE_KIND_ABSENT
+        || !EffectRules.mayHaveEffect(obligation)
+        || obligation.getWithheld()
+        || !context.state().hasCommitted(Rule.BOUNDED_RETRIES)
+        || EffectRules.mayHaveEffect(
+            EvidenceRules.applyProof(obligation, call.provider().getContract(), evidence)
+                .obligation())
+        || !call.getProgress().absences.recordProof(context, obligation, evidence.getOperation())) {
+      return evidence;
+    }
+    String lastError =
+        obligation.getHistory().getEvidenceList().reversed().stream()
+            .filter(ReplyRules::answersRequest)
+            .map(Evidence::getMessage)
+            .findFirst()
+            .orElse("");
+    return evidence.toBuilder()
+        .setEndsRetries(true)
+        .setMessage(
+            "No send has taken effect within refusal_timeout, while other work succeeded: "
+                + lastError)
+        .build();
   }
 
   private void observeRetention(

@@ -52,6 +52,7 @@ final class HeadProgress {
 
   final RetentionClock retention = new RetentionClock();
   final PollWatch polls = new PollWatch();
+  final AbsenceWatch absences = new AbsenceWatch();
 
   /** When the first page of {@link #lookup} was requested, or null if an earlier leader did so. */
   RetentionClock.@Nullable Reading lookupStart;

@@ -52,6 +52,10 @@ final class RefusalWatch {
         : 0;
   }
 
+  static long getTimeoutMs(ProviderDefinition provider) {
+    return provider.getRefusalTimeoutMs() > 0 ? provider.getRefusalTimeoutMs() : DEFAULT_TIMEOUT_MS;
+  }
+
   long getElapsedMs(long nowNs) {
     return earlierElapsedMs + NANOSECONDS.toMillis(nowNs - firstRefusalNs);
   }
@@ -60,8 +64,7 @@ final class RefusalWatch {
   boolean recordRefusal(
       Evidence refusal, ProviderDefinition provider, long callStartNs, long nowNs) {
     long elapsedMs = getElapsedMs(nowNs);
-    long timeoutMs =
-        provider.getRefusalTimeoutMs() > 0 ? provider.getRefusalTimeoutMs() : DEFAULT_TIMEOUT_MS;
+    long timeoutMs = getTimeoutMs(provider);
     return refusal.getReplayed()
         ? elapsedMs >= getReplayTimeoutMs(provider, timeoutMs)
         : confirmRefusal(callStartNs, nowNs) || elapsedMs >= timeoutMs;

@@ -25,6 +25,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks what only a leader can know about an operator's repin, and then proposes it. */
 public final class RepinGate {
+  /** The operator cannot have confirmed what no node knew. */
+  private static final CommandResult ACCOUNT_CHANGED =
+      new CommandResult.Rejected(
+          ErrorCode.ERROR_CODE_CONFLICT,
+          "The resolver has just reported another account_id. If that is the same account, repin the obligation again");
+
   private final LeaderContext context;
   private final PartitionState state;
 
@@ -43,6 +49,7 @@ public final class RepinGate {
       checkAndSubmit(repin, onResult);
       return;
     }
+    boolean wasChangeKnown = hasAccountIdChanged(obligation);
     waiters.add(onResult);
     context
         .ports()
@@ -51,7 +58,13 @@ public final class RepinGate {
             state.getCurrentProvider(obligation.getProvider()),
             obligation.getAccount(),
             () -> {
-              if (waiters.remove(onResult)) {
+              if (!waiters.remove(onResult)) {
+                return;
+              }
+              OpenObligation current = findObligation(repin);
+              if (current != null && !wasChangeKnown && hasAccountIdChanged(current)) {
+                onResult.accept(ACCOUNT_CHANGED);
+              } else {
                 checkAndSubmit(repin, onResult);
               }
             });
@@ -69,8 +82,7 @@ public final class RepinGate {
       long fingerprint = context.getCurrentFingerprint(obligation);
       view.setPinnedSettingsId(
               ProviderSettings.computePinnedSettingsId(obligation, pinned, current, fingerprint))
-          .setAccountChanged(
-              ProviderSettings.hasAccountIdChanged(obligation, pinned, current, fingerprint));
+          .setAccountChanged(hasAccountIdChanged(obligation));
     }
   }
 
@@ -78,6 +90,14 @@ public final class RepinGate {
     List<Consumer<CommandResult>> remaining = List.copyOf(waiters);
     waiters.clear();
     remaining.forEach(onResult -> onResult.accept(CommandResult.UNKNOWN));
+  }
+
+  private boolean hasAccountIdChanged(OpenObligation obligation) {
+    return ProviderSettings.hasAccountIdChanged(
+        obligation,
+        state.getProvider(obligation),
+        state.getCurrentProvider(obligation.getProvider()),
+        context.getCurrentFingerprint(obligation));
   }
 
   private @Nullable OpenObligation findObligation(Command.Builder repin) {
