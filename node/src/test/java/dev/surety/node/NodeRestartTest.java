@@ -276,6 +276,29 @@ class NodeRestartTest {
     cluster.checkEvents("b");
   }
 
+  @Test
+  void emptiedFirstNodeWaitsForAMemberThatItsPeersOmit() throws IOException {
+    cluster.startCluster("a");
+    cluster.selfListingIds.add("a");
+    cluster.addPeers("b", "c");
+    cluster.startNodes("b", "c");
+    cluster.waitUntilReplicated("a", 3);
+    cluster.appendEvents("a", 12);
+    cluster.stopAll();
+    StorageFiles.deleteDirectory(cluster.getDataDirectory("a"));
+
+    cluster.startNode("a");
+
+    StatusService status = cluster.getNode("a").status();
+    cluster.waitUntil(
+        "the node has decided whether to create a cluster",
+        () -> String.valueOf(status.getNotReadyReason()).matches("null|.*--restore-from.*"));
+    assertThat(status.getNotReadyReason()).contains("waits for the nodes [b, c]");
+    cluster.startNodes("b", "c");
+    cluster.waitUntilReady();
+    cluster.checkEvents("a");
+  }
+
   /**
    * Leaves b running, and a stopped with its disk from before b joined. Returns a task that forgets
    * the later events.

@@ -66,7 +66,7 @@ record JoinPolicy(ControllerOptions options) {
             : new DelayJoin(conflict));
   }
 
-  /** A cluster is created only once every listed node has reported, and no node knows of one. */
+  /** A cluster is created only once every listed node and former member has reported none. */
   private List<ControlAction> planCreation(ObservedStatus observed) {
     for (NodeStatus peer : observed.listOtherNodes(options.nodeId())) {
       if (peer.getMetadataVersion() > 0) {
@@ -98,6 +98,14 @@ record JoinPolicy(ControllerOptions options) {
         return List.of(
             new DelayJoin(
                 "Node '%s' has another --replicas; give every node the same".formatted(id)));
+      }
+      if (!own.hasRestoreSource() && !observed.nodes().keySet().containsAll(status.getUnlistedMemberIdsList())) {
+        return List.of(
+            new DelayJoin(
+                ("This node has no data, and waits for the nodes %s, which were in a cluster with node '%s'."
+                        + " If that cluster is lost for good, start with --restore-from, or delete the"
+                        + " file surety-members-* in each --witness-directory and restart")
+                    .formatted(status.getUnlistedMemberIdsList(), id)));
       }
       command.addMembers(status.getMember());
     }

@@ -11,13 +11,14 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The time that a majority of the reachable nodes confirms. It is estimated anew at each exchange
+ * The time that a majority of the cluster's members confirms. It is estimated anew at each exchange
  * with a peer, and runs on the monotonic clock in between, so a read takes no lock.
  *
  * <p>An odd number of wall clocks gives their median. An even number can leave a range, as when one
  * of three nodes is down and another is wrong. Each node therefore also keeps a holdover clock: the
  * last confirmed time, continued on its monotonic clock. A majority of those narrows the range, but
- * never leaves it, so corrected wall clocks always take effect. See journal/confirmed-time.md.
+ * never leaves it, so corrected wall clocks take effect. Without a majority of the members, no wall
+ * clock counts, and the range spans all holdover clocks. See journal/confirmed-time.md.
  */
 public final class ClusterClock implements Clock {
   /** How long a peer's reading counts. */
@@ -47,6 +48,7 @@ public final class ClusterClock implements Clock {
   private long startupDeadlineMs = Long.MAX_VALUE;
   private boolean continuesHoldover;
   private boolean soleVoter;
+  private int memberCount;
   private volatile @Nullable Estimate estimate;
   private volatile boolean outlier;
 
@@ -109,6 +111,11 @@ public final class ClusterClock implements Clock {
     continuesHoldover = true;
   }
 
+  /** Takes the size of the cluster, which includes the nodes that are down. 0 if it is unknown. */
+  public synchronized void setMemberCount(int count) {
+    memberCount = count;
+  }
+
   /** Returns the reply to a peer's request. */
   public synchronized ClockReading readLocalClocks() {
     ClockReading.Builder reading = ClockReading.newBuilder().setWallMs(local.getWallMs());
@@ -145,15 +152,24 @@ public final class ClusterClock implements Clock {
       holdoverOffsetMs = continuesHoldover ? holdoverOffsetMs : own.wall().minMs();
       startupDeadlineMs = Math.min(startupDeadlineMs, nowMs + STARTUP_TIMEOUT_MS);
     }
-    OffsetRange wall = combineSamples(own.wall(), Sample::wall);
+    int clockCount = peerSamples.size() + 1;
+    int majorityCount = Math.max(clockCount, memberCount) / 2 + 1;
+    boolean hasMajority = clockCount >= majorityCount;
+    int voteCount = Math.min(clockCount, majorityCount);
     OffsetRange holdover =
-        combineSamples(new OffsetRange(holdoverOffsetMs, holdoverOffsetMs), Sample::holdover);
-    OffsetRange offsets = wall.clampRange(holdover);
+        combineSamples(
+            new OffsetRange(holdoverOffsetMs, holdoverOffsetMs), Sample::holdover, voteCount);
+    OffsetRange offsets =
+        hasMajority || soleVoter
+            ? combineSamples(own.wall(), Sample::wall, voteCount).clampRange(holdover)
+            : holdover;
     boolean awaitsFurtherPeer =
         isConfirmed()
             ? peerSamples.values().stream().anyMatch(Sample::starting)
             : nowMs < startupDeadlineMs;
-    if (offsets.getWidthMs() <= OUTLIER_THRESHOLD_MS || !awaitsFurtherPeer) {
+    boolean isDecided =
+        offsets.getWidthMs() <= OUTLIER_THRESHOLD_MS && (hasMajority || soleVoter || isConfirmed());
+    if (isDecided || !awaitsFurtherPeer) {
       publishEstimate(offsets, own.wall().addMargin(RESOLUTION_MS).contains(offsets));
     }
   }
@@ -166,13 +182,13 @@ public final class ClusterClock implements Clock {
   }
 
   /** A peer's clock that cannot be told from {@code own} confirms it, whatever the round trip. */
-  private OffsetRange combineSamples(OffsetRange own, Function<Sample, OffsetRange> getClock) {
+  private OffsetRange combineSamples(OffsetRange own, Function<Sample, OffsetRange> getClock, int voteCount) {
     List<OffsetRange> ranges = new ArrayList<>(List.of(own));
     for (Sample sample : peerSamples.values()) {
       OffsetRange peer = getClock.apply(sample);
       ranges.add(peer.addMargin(RESOLUTION_MS).overlaps(own) ? own : peer);
     }
-    return OffsetRange.computeMajorityRange(ranges);
+    return OffsetRange.computeConfirmedRange(ranges, voteCount);
   }
 
   /** A slow exchange keeps the precision of {@code previous}, unless it contradicts it. */

@@ -5,14 +5,13 @@ import java.util.List;
 /** The bounds of some clock's time minus this node's monotonic time. */
 record OffsetRange(long minMs, long maxMs) {
   /**
-   * Returns the greatest lower bound and the least upper bound that a majority of {@code ranges}
-   * each confirms. They enclose the true offset unless more than half of {@code ranges} are wrong.
+   * Returns the greatest lower bound and the least upper bound that {@code voteCount} of {@code
+   * ranges} each confirm. They enclose the true offset unless that many are wrong.
    */
-  static OffsetRange computeMajorityRange(List<OffsetRange> ranges) {
+  static OffsetRange computeConfirmedRange(List<OffsetRange> ranges, int voteCount) {
     long[] minima = ranges.stream().mapToLong(OffsetRange::minMs).sorted().toArray();
     long[] maxima = ranges.stream().mapToLong(OffsetRange::maxMs).sorted().toArray();
-    int majorityCount = ranges.size() / 2 + 1;
-    return new OffsetRange(minima[ranges.size() - majorityCount], maxima[majorityCount - 1]);
+    return new OffsetRange(minima[ranges.size() - voteCount], maxima[voteCount - 1]);
   }
 
   long getWidthMs() {

@@ -20,6 +20,7 @@ class ClusterClockTest {
   private final List<Node> runningNodes = new ArrayList<>();
   private long trueTimeMs = 1_800_000_000_000L;
   private long requestDelayMs = 1;
+  private int memberCount;
   private final Node first = new Node("a");
   private final Node second = new Node("b");
   private final Node third = new Node("c");
@@ -34,6 +35,7 @@ class ClusterClockTest {
       this.id = id;
       monotonicOriginMs = trueTimeMs + DAY_MS * (runningNodes.size() - 1);
       runningNodes.add(this);
+      memberCount++;
     }
 
     @Override
@@ -167,6 +169,48 @@ class ClusterClockTest {
     assertThat(first.clock.isConfirmed()).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void ignoresTwoWrongClocksOfFiveHoweverManyOtherNodesAreUnreachable(int unreachableCount) {
+    List<Node> wrongNodes = List.of(new Node("d"), new Node("e"));
+    exchangeReadings(400);
+    wrongNodes.forEach(node -> node.wallOffsetMs = 2 * HOUR_MS);
+    List<Node> unreachableNodes = List.copyOf(runningNodes.subList(0, unreachableCount));
+
+    runningNodes.removeAll(unreachableNodes);
+    exchangeReadings(60_000);
+    assertOffsets(0, 0);
+
+    runningNodes.add(unreachableNodes.getFirst());
+    exchangeReadings(400);
+    assertOffsets(0, 0);
+  }
+
+  @Test
+  void keepsBothBoundsIfTwoWrongNodesOfFiveRebootBesideOneOther() {
+    List<Node> wrongNodes = List.of(new Node("d"), new Node("e"));
+    exchangeReadings(400);
+    runningNodes.removeAll(List.of(first, second));
+    for (Node node : wrongNodes) {
+      node.wallOffsetMs = DAY_MS;
+      node.clock = new ClusterClock(node);
+    }
+
+    exchangeReadings(2 * ClusterClock.STARTUP_TIMEOUT_MS);
+    assertOffsets(0, DAY_MS);
+
+    runningNodes.addAll(List.of(first, second));
+    exchangeReadings(400);
+    assertOffsets(0, 0);
+  }
+
+  @Test
+  void followsAStepOfThreeClocksOfFive() {
+    runningNodes.removeAll(List.of(new Node("d"), new Node("e")));
+
+    followsEachStepOfAllClocks();
+  }
+
   private void stopThirdNode() {
     exchangeReadings(400);
     runningNodes.remove(third);
@@ -176,6 +220,7 @@ class ClusterClockTest {
   private void exchangeReadings(long durationMs) {
     for (long endMs = trueTimeMs + durationMs; trueTimeMs < endMs; trueTimeMs += 200) {
       for (Node node : runningNodes) {
+        node.clock.setMemberCount(memberCount);
         node.clock.updateEstimate(false);
         runningNodes.stream()
             .filter(peer -> !peer.equals(node))

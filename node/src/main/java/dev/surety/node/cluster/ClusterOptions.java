@@ -1,5 +1,6 @@
 package dev.surety.node.cluster;
 
+import java.nio.file.Path;
 import dev.surety.connectors.ConfigurationFile;
 import dev.surety.core.control.ControllerOptions;
 import dev.surety.protocol.CreateCluster;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param survivorIds the nodes of a forced recovery; empty in a normal start
  * @param replaceAfter how long a member is unreachable before its replicas are rebuilt elsewhere
  * @param restoreSource the archive from which a new cluster is created; null for an empty one
+ * @param memberFile see {@link MemberFile}
  */
 public record ClusterOptions(
     Member member,
@@ -33,7 +35,8 @@ public record ClusterOptions(
     @Nullable ConfigurationFile configurationFile,
     List<String> survivorIds,
     Duration replaceAfter,
-    @Nullable RestoreSource restoreSource) {
+    @Nullable RestoreSource restoreSource,
+    Path memberFile) {
   public ClusterOptions {
     member = member.toBuilder().setFeatureVersion(FeatureVersions.LATEST).build();
   }

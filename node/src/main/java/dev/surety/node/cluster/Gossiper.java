@@ -78,6 +78,7 @@ public final class Gossiper {
   public CompletableFuture<Void> sendStatus(
       NodeStatus status, Consumer<Map<String, CompletableFuture<byte[]>>> onSent) {
     view.recordStatus(status);
+    clock.setMemberCount(Math.max(copy.get().getMembersCount(), countListedMembers()));
     clock.updateEstimate(isSoleVoter());
     boolean acceptsDeltas = !needsWholeMetadata.getAndSet(false);
     byte[] request =
@@ -107,6 +108,11 @@ public final class Gossiper {
     }
     onSent.accept(replies);
     return CompletableFuture.allOf(exchanges.toArray(CompletableFuture[]::new));
+  }
+
+  /** A node without data knows only its options. */
+  private int countListedMembers() {
+    return copy.get().getVersion() == 0 ? options.peerAddresses().size() : 0;
   }
 
   private boolean isSoleVoter() {

@@ -79,6 +79,7 @@ public final class NodeHealth implements StatusService {
             .setNodeId(options.getNodeId())
             .setMember(options.member())
             .setInitialReplicaCount(options.replicaCount())
+            .addAllUnlistedMemberIds(new MemberFile(options).readIds())
             .setReachable(true)
             .setBootId(bootId)
             .setStartedAtMs(System.currentTimeMillis());

@@ -1,5 +1,6 @@
 package dev.surety.node.server;
 
+import dev.surety.node.cluster.MemberFile;
 import dev.surety.connectors.ConnectorRegistry;
 import dev.surety.connectors.ProviderConfiguration;
 import dev.surety.connectors.Units;
@@ -239,7 +240,8 @@ public final class NodeCommand implements Callable<Integer> {
             parseSurvivors(peerAddresses),
             Duration.ofMillis(
                 parseOption("--replace-after", () -> Units.parseDurationMs(replaceAfter))),
-            parseRestoreSource());
+            parseRestoreSource(),
+            MemberFile.getPath(witnessDirectory, id, dataDirectory));
     return new NodeOptions(
         dataDirectory,
         cluster,

@@ -1,5 +1,6 @@
 package dev.surety.node.server;
 
+import dev.surety.node.cluster.MemberFile;
 import dev.surety.connectors.ConfigurationFile;
 import dev.surety.core.metadata.Groups;
 import dev.surety.core.port.Clock;
@@ -61,6 +62,7 @@ final class NodeSupervisor {
       RegistrationUpdater registrations) {}
 
   private final Dependencies node;
+  private final MemberFile memberFile;
   private boolean joined;
   private CompletableFuture<Boolean> announcement = CompletableFuture.completedFuture(false);
   private CompletableFuture<Boolean> pendingFileMerge = CompletableFuture.completedFuture(false);
@@ -70,6 +72,7 @@ final class NodeSupervisor {
 
   NodeSupervisor(Dependencies node) {
     this.node = node;
+    memberFile = new MemberFile(node.options);
   }
 
   /** Must precede the first {@link #superviseNode}. */
@@ -85,6 +88,7 @@ final class NodeSupervisor {
     }
     if (joined) {
       ClusterMetadata current = node.copy.getAfterListeners();
+      memberFile.storeIds(current);
       node.replicas.reconcileReplicas(current, Groups.listGroups(current), node.view);
       node.health.markJoined();
       node.copy.finishStart();

@@ -12,6 +12,7 @@ record ClockExchange(SimulatedCluster cluster, NodeProcess process) {
   private static final long FAULTLESS_INTERVAL_MS = 1_000;
 
   void exchangeReadings() {
+    process.clock.setMemberCount(cluster.nodes.size());
     process.clock.updateEstimate(/* isSoleVoter= */ false);
     for (SimulatedNode peer : cluster.nodes) {
       if (!peer.equals(process.node)) {
