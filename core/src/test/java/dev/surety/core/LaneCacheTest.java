@@ -6,6 +6,8 @@ import static dev.surety.core.PartitionFixture.createEvent;
 import static dev.surety.core.PartitionFixture.createObligation;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.assertj.core.util.introspection.FieldSupport;
+import org.assertj.core.api.InstanceOfAssertFactories;
 import dev.surety.core.leader.PartitionSettings;
 import dev.surety.core.memory.PartitionMemory;
 import dev.surety.core.port.PermitRequest;
@@ -464,6 +466,26 @@ class LaneCacheTest {
     }
 
     assertThat(small.calls.stream().map(call -> call.id().stream()).distinct()).hasSize(40);
+  }
+
+  @Test
+  void evictedLanesLeaveNoWaiterDuringAnOutageOfTheArchive() {
+    PartitionFixture small = createSmallFixture(KEYS_ONLY);
+    small.uploadsStalled = true;
+    small.configure(next -> next.setArchive(ArchiveBarrierTest.BARRIER));
+
+    for (int index = 0; index < 20 * CAPACITY; index++) {
+      recordLanes(small, "s" + index, "a", "t", 1);
+    }
+    small.advanceTime(Duration.ofSeconds(10));
+
+    assertThat(FieldSupport.EXTRACTION.fieldValue("leader", Object.class, small.partition))
+        .extracting("context.barrier.waiters", InstanceOfAssertFactories.COLLECTION)
+        .hasSizeBetween(1, 2 * CAPACITY);
+    small.uploadsStalled = false;
+    small.uploadLog();
+    small.advanceTime(Duration.ofMinutes(2));
+    assertThat(small.calls).hasSize(20 * CAPACITY);
   }
 
   private static PartitionFixture createSmallFixture() {

@@ -98,6 +98,24 @@ class ClockSkewTest {
         .containsPattern("\\nsurety_node_clock_offset_seconds 259[12]");
   }
 
+  @Test
+  void acceptsAnUnexpiredTokenWhileOneOfTwoClocksIsAhead() throws Exception {
+    String request = "{\"name\":\"t\",\"scopes\":[\"read\"],\"ttl_seconds\":3600}";
+    String token =
+        new JsonObject(sendRequest("b", "test-token", "/v1/tokens", request).body())
+            .getString("token");
+    cluster.stopNode("c");
+    cluster.stopNode("a");
+    cluster.runScript("rm -f '%s'/clock".formatted(cluster.getDataDirectory("a"))); // As a reboot.
+
+    cluster.startNodes("a");
+
+    cluster.waitUntil(
+        "b has both bounds",
+        () -> cluster.getNode("b").clock().getTimeRange().getUncertaintyMs() > DAY_MS);
+    assertThat(sendRequest("b", token, "/v1/cluster", "").statusCode()).isEqualTo(200);
+  }
+
   private HttpResponse<String> sendRequest(String nodeId, String token, String path, String body) {
     HttpRequest request =
         HttpRequest.newBuilder(

@@ -28,11 +28,12 @@ public final class ArchiveBarrier {
   private static final long EPOCH_MS = 10_000;
   private static final long STALL_NS = MILLISECONDS.toNanos(1_000);
 
-  private static final class Waiter {
-    final long index;
-    final long sequence;
-    final Consumer<Boolean> onResult;
-    WakeQueue.@Nullable Wake timeout;
+  /** A wait for an upload. */
+  public static final class Waiter {
+    private final long index;
+    private final long sequence;
+    private final Consumer<Boolean> onResult;
+    private WakeQueue.@Nullable Wake timeout;
 
     Waiter(long index, long sequence, Consumer<Boolean> onResult) {
       this.index = index;
@@ -54,6 +55,9 @@ public final class ArchiveBarrier {
 
   /** When the waiters began to wait, or an upload last completed. */
   private long lastProgressNs;
+
+  /** A wait was cancelled since {@link #lastProgressNs}, which does not end a stall. */
+  private boolean hasCancelledWaiter;
 
   private long seenUploadStartNs = Long.MIN_VALUE;
   private long seenIndex;
@@ -113,15 +117,15 @@ public final class ArchiveBarrier {
 
   /** Whether work has waited so long that more reservations would only add doubts to a restore. */
   public boolean isStalled() {
-    return !waiters.isEmpty() && clock.getMonotonicNs() - lastProgressNs >= STALL_NS;
+    return isUploadAwaited() && clock.getMonotonicNs() - lastProgressNs >= STALL_NS;
   }
 
   /**
    * Calls {@code onResult} once: with true after the next upload that leaves {@code index} archived
    * or when the barrier is off, and with false at the term's end.
    */
-  public void awaitUpload(long index, Consumer<Boolean> onResult) {
-    addWaiter(index, onResult);
+  public Waiter awaitUpload(long index, Consumer<Boolean> onResult) {
+    return addWaiter(index, onResult);
   }
 
   /** Like the other overload, but also passes false after {@code timeoutMs}. */
@@ -131,6 +135,11 @@ public final class ArchiveBarrier {
         wakes.schedule(
             clock.getMonotonicNs() + MILLISECONDS.toNanos(timeoutMs),
             () -> finishWaiter(waiter, false));
+  }
+
+  /** Ends a wait that has no timeout, without a result. */
+  public void cancelWaiter(Waiter waiter) {
+    hasCancelledWaiter |= waiters.remove(waiter);
   }
 
   public void runPending() {
@@ -148,6 +157,7 @@ public final class ArchiveBarrier {
     seenUploadStartNs = uploadStartNs;
     seenIndex = archivedIndex;
     lastProgressNs = clock.getMonotonicNs();
+    hasCancelledWaiter = false;
     if (waiters.isEmpty()) {
       return;
     }
@@ -163,9 +173,13 @@ public final class ArchiveBarrier {
     List.copyOf(waiters).forEach(waiter -> finishWaiter(waiter, false));
   }
 
+  private boolean isUploadAwaited() {
+    return !waiters.isEmpty() || hasCancelledWaiter;
+  }
+
   private Waiter addWaiter(long index, Consumer<Boolean> onResult) {
     var waiter = new Waiter(index, nextSequence++, onResult);
-    if (waiters.isEmpty()) {
+    if (!isUploadAwaited()) {
       lastProgressNs = clock.getMonotonicNs();
     }
     waiters.add(waiter);

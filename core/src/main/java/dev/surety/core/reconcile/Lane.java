@@ -2,6 +2,7 @@ package dev.surety.core.reconcile;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.surety.core.leader.ArchiveBarrier;
 import dev.surety.core.leader.WakeQueue;
 import dev.surety.core.port.PermitRequest;
 import dev.surety.core.port.PermitSource;
@@ -76,6 +77,9 @@ final class Lane {
   boolean hasSentProbe;
 
   boolean awaitsArchive;
+
+  /** Its last wait for the archive, which holds on to the lane until it ends or is cancelled. */
+  ArchiveBarrier.@Nullable Waiter archiveWaiter;
 
   /** {@link RetentionScanner} has loaded it, so it is not evicted while it is marked. */
   boolean isRetentionEnding;

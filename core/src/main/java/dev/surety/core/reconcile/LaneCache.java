@@ -137,6 +137,9 @@ final class LaneCache {
     breakers.removeLane(lane);
     admission.removeLane(lane);
     cancelWake(lane);
+    if (lane.archiveWaiter != null) {
+      context.barrier().cancelWaiter(lane.archiveWaiter);
+    }
     if (!lanes.remove(lane.id, lane)) {
       return;
     }
@@ -165,14 +168,15 @@ final class LaneCache {
 
   /** Marks {@code lane} after the next upload that leaves {@code index} archived. */
   void markAfterUpload(Lane lane, long index) {
-    if (!lane.awaitsArchive) {
+    if (!lane.awaitsArchive && !lane.isRemoved) {
       lane.awaitsArchive = true;
-      context
+      lane.archiveWaiter = context
           .barrier()
           .awaitUpload(
               index,
               result -> {
                 lane.awaitsArchive = false;
+                lane.archiveWaiter = null;
                 markLane(lane);
               });
     }

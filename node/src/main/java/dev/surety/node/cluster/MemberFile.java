@@ -64,6 +64,7 @@ public final class MemberFile {
         metadata.getMembersList().stream()
             .map(Member::getId)
             .filter(id -> !listedIds.contains(id))
+            .sorted()
             .toList();
     if (ids.equals(storedIds)) {
       return;
