@@ -22,6 +22,14 @@ public interface LogListener extends EntryListener {
   }
 
   /**
+   * Precedes the read of each entry for its delivery, which follows at once if this is true.
+   * Otherwise the replica asks again every few ms.
+   */
+  default boolean tryAdmitEntry(long byteCount) {
+    return true;
+  }
+
+  /**
    * Writes durable files into the new flat {@code directory}, and completes with the index up to
    * which they include every entry. That is {@code deliveredIndex}, unless the listener has
    * deferred entries. The log is truncated only behind a completed snapshot.

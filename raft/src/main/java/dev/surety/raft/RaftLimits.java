@@ -5,7 +5,8 @@ package dev.surety.raft;
  *
  * @param groupBacklogBytes one group's entries in flight to a follower, and its committed entries
  *     that wait for the listener
- * @param sendBufferBytes the unsent bytes for one peer, above which requests fail
+ * @param sendBufferBytes the unsent bytes for one peer, above which requests fail. Also the
+ *     received entries of all groups that wait for the disk, above which appends are dropped
  * @param handshakeCount accepted connections that have not proved the secret yet
  */
 public record RaftLimits(long groupBacklogBytes, int sendBufferBytes, int handshakeCount) {

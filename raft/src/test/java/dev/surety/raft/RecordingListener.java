@@ -18,6 +18,10 @@ final class RecordingListener implements LogListener {
   private final Map<String, CompletableFuture<Void>> proposals = new ConcurrentHashMap<>();
   volatile ReplicatedLog log;
   volatile long leaderTerm;
+
+  /** Set before each delivery, which blocks while a test holds this object's monitor. */
+  volatile boolean isDelivering;
+
   volatile int loadCount;
   volatile long savedEntryCount;
   volatile Throwable failure;
@@ -37,6 +41,12 @@ final class RecordingListener implements LogListener {
 
   synchronized List<String> getEntries() {
     return List.copyOf(entries);
+  }
+
+  @Override
+  public boolean canAcceptEntries() {
+    isDelivering = true;
+    return true;
   }
 
   @Override

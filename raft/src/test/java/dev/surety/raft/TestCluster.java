@@ -64,6 +64,7 @@ final class TestCluster implements AutoCloseable {
   final List<String> acknowledged = new ArrayList<>();
   SnapshotPolicy policy = new SnapshotPolicy(1 << 20, Duration.ofHours(1), 4 << 20, 100 << 20);
   Duration electionTimeout = RaftNodeOptions.DEFAULT_ELECTION_TIMEOUT;
+  RaftLimits limits = RaftLimits.DEFAULT;
   StartMode startMode = StartMode.CHECKED;
   String clusterId = "first";
 
@@ -129,6 +130,7 @@ final class TestCluster implements AutoCloseable {
             RaftNodeOptions.of(
                     nodeId, getDirectory(nodeId), addresses.get(nodeId), dialAddresses, secret)
                 .withSnapshots(policy)
+                .withLimits(limits)
                 .withDisk(
                     new DiskOptions(Files.createDirectories(getWitnessDirectory(nodeId)), false))
                 .withElectionTimeout(electionTimeout)));

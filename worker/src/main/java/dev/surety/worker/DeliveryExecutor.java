@@ -30,6 +30,8 @@ final class DeliveryExecutor {
   /** At this interval, nodes learn of the deliveries that cannot start soon or that run long. */
   private static final int REVIEW_INTERVAL_MS = 200;
 
+  final OutputMemory outputMemory;
+
   private final HostRunner runner;
   private final Consumer<String> onFatalError;
   private final ClassLoader classLoader = Thread.currentThread().getContextClassLoader();
@@ -69,6 +71,7 @@ final class DeliveryExecutor {
     memory =
         new DeliveryMemory(
             runner.getCache(), maxHeapBytes, runner.createHello("").getProcessorsCount());
+    outputMemory = new OutputMemory(maxHeapBytes);
     var heapGuard = new HeapGuard(runner.getCache(), onFatalError);
     overheadLimit = new GcOverheadLimit(onFatalError);
     admission = new TaskAdmission(memory, this::queueTask);
@@ -139,6 +142,7 @@ final class DeliveryExecutor {
     return new ProcessorPool(
         processorId,
         runner.getProcessor(processorId).maxConcurrency(),
+        outputMemory.new Share(),
         classLoader,
         this::runThread);
   }

@@ -7,20 +7,25 @@ import java.util.Map;
 
 /** Bounds the heap that queued and running deliveries take with their states. Not thread-safe. */
 final class DeliveryMemory {
-  /** Smaller deliveries are always admitted, because a node's credit bounds their number. */
+  /** Smaller deliveries have a guarantee of their own, so that large ones do not exclude them. */
   static final int MIN_LIMITED_BYTES = 8 << 10;
 
   /** So many hung deliveries of a processor return their credit, whatever their size. */
   private static final int MIN_ANNOUNCED_COUNT = 4;
 
+  private static final class Share {
+    long largeBytes;
+    long smallBytes;
+  }
+
   private final StateCache cache;
   private final long maxHeapBytes;
 
-  /** What each processor may take whatever the others have. Together, a tenth of the heap. */
+  /** What each processor may take of each size, whatever the others have. */
   private final long guaranteedBytes;
 
-  /** The part of {@link #reservedBytes} for large deliveries, by processor id. */
-  private final Map<String, Long> largeBytes = new HashMap<>();
+  /** The parts of {@link #reservedBytes}, by processor id. */
+  private final Map<String, Share> shares = new HashMap<>();
 
   private long reservedBytes;
 
@@ -38,15 +43,15 @@ final class DeliveryMemory {
             + (delivery.getStateIncluded()
                 ? (long) delivery.getStateCount() * StateCache.ENTRY_OVERHEAD_BYTES
                 : cache.getHeapBytes(task.host));
-    String processorId = delivery.getProcessorId();
-    if (task.isLarge()
-        && reservedBytes >= maxHeapBytes / 5 * 2
-        && largeBytes.getOrDefault(processorId, 0L) + task.heapBytes > guaranteedBytes) {
-      return false;
+    if (reservedBytes >= maxHeapBytes / 5 * 2) {
+      Share share = getShare(task);
+      if ((task.isLarge() ? share.largeBytes + task.heapBytes : share.smallBytes)
+          > guaranteedBytes) {
+        return false;
+      }
     }
-    reservedBytes += task.heapBytes;
+    addBytes(task, task.heapBytes);
     if (task.isLarge()) {
-      largeBytes.merge(processorId, task.heapBytes, Long::sum);
       cache.evictHostsAbove(maxHeapBytes / 2 - reservedBytes);
     }
     return true;
@@ -63,9 +68,19 @@ final class DeliveryMemory {
   }
 
   void releaseBytes(DeliveryTask task) {
-    reservedBytes -= task.heapBytes;
+    addBytes(task, -task.heapBytes);
+  }
+
+  private void addBytes(DeliveryTask task, long byteCount) {
+    reservedBytes += byteCount;
     if (task.isLarge()) {
-      largeBytes.merge(task.delivery.getProcessorId(), -task.heapBytes, Long::sum);
+      getShare(task).largeBytes += byteCount;
+    } else {
+      getShare(task).smallBytes += byteCount;
     }
+  }
+
+  private Share getShare(DeliveryTask task) {
+    return shares.computeIfAbsent(task.delivery.getProcessorId(), unused -> new Share());
   }
 }

@@ -20,6 +20,9 @@ final class DeliveryTask {
   /** What {@link DeliveryMemory} has reserved. */
   long heapBytes;
 
+  /** Set when the task starts. */
+  OutputMemory.Share.@Nullable Reservation outputs;
+
   /** Whether a tick has told the node that the delivery is running. */
   boolean announced;
 

@@ -1,5 +1,6 @@
 package dev.surety.worker;
 
+import org.jspecify.annotations.Nullable;
 import dev.surety.protocol.DeliveryResult;
 import dev.surety.protocol.DeliveryStarted;
 import dev.surety.protocol.HeapSizes;
@@ -25,7 +26,7 @@ final class NodeSession implements ResultSink {
   private final Thread writer;
   private final Object writeLock = new Object();
 
-  /** Bounded by the node's credit. */
+  /** The node's credit bounds their number, and {@link OutputMemory} the size of the large ones. */
   private final Queue<DeliveryResult> results = new ConcurrentLinkedQueue<>();
 
   private final Queue<DeliveryStarted> startedMessages = new ConcurrentLinkedQueue<>();
@@ -97,6 +98,7 @@ final class NodeSession implements ResultSink {
   void close() {
     open = false;
     socket.close();
+    dropResults();
     LockSupport.unpark(writer);
   }
 
@@ -107,7 +109,32 @@ final class NodeSession implements ResultSink {
 
   @Override
   public void queueResult(DeliveryResult result) {
+    addUnsentBytes(HeapSizes.estimateBytes(result));
     results.add(result);
+    if (!open) {
+      dropResults();
+    }
+  }
+
+  private void addUnsentBytes(long byteCount) {
+    if (Math.abs(byteCount) >= OutputMemory.MIN_COUNTED_BYTES) {
+      executor.outputMemory.addUnsentBytes(byteCount);
+    }
+  }
+
+  /** Returns null if none is queued. */
+  private @Nullable DeliveryResult takeResult() {
+    DeliveryResult result = results.poll();
+    if (result != null) {
+      addUnsentBytes(-HeapSizes.estimateBytes(result));
+    }
+    return result;
+  }
+
+  private void dropResults() {
+    while (!results.isEmpty()) {
+      takeResult();
+    }
   }
 
   @Override
@@ -128,8 +155,8 @@ final class NodeSession implements ResultSink {
         while (open && !results.isEmpty()) {
           WorkerMessage.Builder message = WorkerMessage.newBuilder();
           long byteCount = 0;
-          while (byteCount < WorkerProtocol.TARGET_MESSAGE_BYTES && !results.isEmpty()) {
-            DeliveryResult result = results.remove();
+          for (DeliveryResult result;
+              byteCount < WorkerProtocol.TARGET_MESSAGE_BYTES && (result = takeResult()) != null; ) {
             byteCount += HeapSizes.estimateBytes(result);
             message.addResults(result);
           }

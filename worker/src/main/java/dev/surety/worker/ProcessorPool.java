@@ -1,5 +1,6 @@
 package dev.surety.worker;
 
+import java.util.Objects;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -38,6 +39,7 @@ final class ProcessorPool {
   private final Deque<ProcessorThread> idleThreads = new ArrayDeque<>();
   private final Thread.Builder threadBuilder;
   private final int maxConcurrency;
+  private final OutputMemory.Share outputs;
   private final ClassLoader classLoader;
   private final Consumer<ProcessorThread> threadBody;
   private int runningCount;
@@ -50,9 +52,11 @@ final class ProcessorPool {
   ProcessorPool(
       String processorId,
       int maxConcurrency,
+      OutputMemory.Share outputs,
       ClassLoader classLoader,
       Consumer<ProcessorThread> threadBody) {
     this.maxConcurrency = maxConcurrency;
+    this.outputs = outputs;
     this.classLoader = classLoader;
     this.threadBody = threadBody;
     threadBuilder =
@@ -73,7 +77,8 @@ final class ProcessorPool {
   boolean canStartTask() {
     return !(tasks.isEmpty() && backgroundTasks.isEmpty())
         && runningCount < maxConcurrency
-        && busyCount < MAX_BUSY_COUNT;
+        && busyCount < MAX_BUSY_COUNT
+        && outputs.canStartTask();
   }
 
   boolean hasTimedOutTask(long nowMs) {
@@ -99,6 +104,7 @@ final class ProcessorPool {
   void completeTask(ProcessorThread thread, DeliveryTask task) {
     thread.task = null;
     thread.run = null;
+    Objects.requireNonNull(task.outputs).close();
     runningCount--;
     announcedCount -= task.announced ? 1 : 0;
   }
@@ -116,6 +122,7 @@ final class ProcessorPool {
     }
     DeliveryTask task = (tasks.isEmpty() ? backgroundTasks : tasks).remove();
     task.recordQueueTime(nowMs);
+    task.outputs = outputs.new Reservation();
     thread.task = task;
     runningCount++;
     wakeThread();

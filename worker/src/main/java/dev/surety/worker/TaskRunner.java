@@ -1,5 +1,6 @@
 package dev.surety.worker;
 
+import java.util.Objects;
 import dev.surety.protocol.DeliveryResult;
 import dev.surety.protocol.TerminalText;
 import dev.surety.worker.host.DeliveryRun;
@@ -77,7 +78,7 @@ final class TaskRunner {
   }
 
   private DeliveryRun runEvents(ProcessorThread thread, DeliveryTask task) {
-    DeliveryRun run = runner.startDelivery(task.delivery);
+    DeliveryRun run = runner.startDelivery(task.delivery, Objects.requireNonNull(task.outputs));
     thread.run = run;
     long startMs = clockMs.getAsLong();
     boolean hasNextEvent;

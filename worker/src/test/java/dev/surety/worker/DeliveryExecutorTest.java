@@ -3,6 +3,7 @@ package dev.surety.worker;
 import static dev.surety.worker.host.Deliveries.createDelivery;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.surety.sdk.StateKey;
 import com.google.protobuf.ByteString;
 import dev.surety.protocol.Delivery;
 import dev.surety.protocol.DeliveryResult;
@@ -49,6 +50,8 @@ class DeliveryExecutorTest implements ResultSink {
   private final BlockingQueue<String> fatalErrors = new LinkedBlockingQueue<>();
   private final Semaphore blockedEvents = new Semaphore(0);
   private final Semaphore releases = new Semaphore(0);
+  private final Semaphore grownEvents = new Semaphore(0);
+  private final Semaphore grownReleases = new Semaphore(0);
   private DeliveryExecutor executor = createExecutor(EVENT_TIMEOUT);
   private volatile boolean spinning = true;
 
@@ -94,6 +97,18 @@ class DeliveryExecutorTest implements ResultSink {
         throw new OutOfMemoryError("test");
       }
       case "cancel-timers" -> IntStream.range(0, 4000).forEach(id -> context.cancelTimer("t" + id));
+      case "grow" -> {
+        blockedEvents.release();
+        releases.acquireUninterruptibly();
+        try {
+          IntStream.range(0, 6000)
+              .forEach(id -> context.set(StateKey.of("k" + id, Integer.class), 1));
+        } catch (IllegalStateException e) {
+          return; // A processor that hides the refusal must not commit a part of its changes.
+        }
+        grownEvents.release();
+        grownReleases.acquireUninterruptibly();
+      }
       case "sleep" -> Thread.sleep(1);
       default -> {}
     }
@@ -104,6 +119,7 @@ class DeliveryExecutorTest implements ResultSink {
     executor.close();
     spinning = false;
     releases.release(100_000);
+    grownReleases.release(100_000);
   }
 
   @ParameterizedTest
@@ -259,6 +275,46 @@ class DeliveryExecutorTest implements ResultSink {
     do { // The memory is released just after the result is queued.
       submit(addState(createDelivery("b", 4, "ok"), HEAP_BYTES / 2));
     } while (results.take().getDeclined());
+  }
+
+  @Test
+  void declinesSmallDeliveriesWhoseParsedStatesFillTheHeap() throws Exception {
+    var entry = StateEntry.newBuilder().setKey("k").setValueJson(ByteString.copyFromUtf8("1"));
+    for (int index = 0; index < 200; index++) {
+      Delivery.Builder delivery = createDelivery("s" + index, index, "block");
+      IntStream.range(0, 400).forEach(id -> delivery.addState(entry.setKey("k" + id)));
+      submit(delivery.setStateIncluded(true));
+    }
+    assertThat(results).hasSizeBetween(120, 150).allMatch(DeliveryResult::getDeclined);
+    results.clear();
+
+    submit(createDelivery("other", 200, "ok").setProcessorId("limited"));
+
+    assertThat(results.take().getProcessedCount()).isEqualTo(1);
+  }
+
+  @Test
+  void discardsEventsWhoseChangesOutgrowTheHeapAndStartsNoMoreOfThem() throws Exception {
+    for (int index = 0; index < 20; index++) {
+      submit(createDelivery("s" + index, index, "grow"));
+    }
+    assertStartedCount(20);
+
+    releases.release(20);
+    runTicksUntil(() -> results.size() + grownEvents.availablePermits() == 20);
+
+    int grownCount = grownEvents.availablePermits();
+    assertThat(grownCount).isBetween(1, 2); // Each takes a fifth of the heap.
+    assertThat(results).allMatch(each -> each.getDeclined() && each.getStateChangesCount() == 0);
+    results.clear();
+    submit(createDelivery("queued", 20, "ok"));
+    submit(createDelivery("other", 21, "ok").setProcessorId("limited"));
+    assertThat(results.take().getEpoch()).isEqualTo(21);
+    assertThat(results).isEmpty();
+
+    grownReleases.release(grownCount);
+    runTicksUntil(() -> results.size() == grownCount + 1);
+    assertThat(results).allMatch(each -> each.getProcessedCount() == 1);
   }
 
   @Test

@@ -42,6 +42,9 @@ public final class NodeMemory {
   public final ResourceBudget largeReplies;
   public final ResourceBudget lanes;
 
+  /** Large entries that replicas replay, until their changes are written. Outside the pools. */
+  public final ResourceBudget replayedEntries;
+
   /** A fixed part of {@link MemoryPool#CONNECTIONS}, which a count of connections enforces. */
   public final long anonymousConnectionBytes;
 
@@ -64,6 +67,7 @@ public final class NodeMemory {
 
   public NodeMemory(long heapBytes) {
     tokenCacheBytes = heapBytes / 64;
+    replayedEntries = new ResourceBudget(heapBytes / 32);
     long poolBytes = MemoryPool.CONNECTIONS.getBytes(heapBytes);
     anonymousConnectionBytes = poolBytes / 5 * 4;
     headers =

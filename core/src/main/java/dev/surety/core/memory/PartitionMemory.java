@@ -13,6 +13,7 @@ public final class PartitionMemory {
   public final ResourceBudget commands;
   public final ResourceBudget deliveries;
   public final ResourceBudget extraLanes;
+  public final ResourceBudget replayedEntries;
   public final ResourceBudget stateLoads;
   public final ResourceBudget waits;
   private final long totalBufferBytes;
@@ -29,6 +30,7 @@ public final class PartitionMemory {
     commands = node.commands;
     deliveries = node.deliveries;
     extraLanes = node.lanes;
+    replayedEntries = node.replayedEntries;
     stateLoads = node.stateLoads;
     waits = node.waits;
   }

@@ -18,7 +18,8 @@ import java.util.Deque;
  * entry is applied after all whenever its changes are late, lost or start from another index.
  */
 public final class DeferredEntries {
-  private static final int MAX_DEFERRED_BYTES = 12 << 20;
+  /** With a write buffer of full size. A larger entry is applied at once. */
+  public static final int MAX_DEFERRED_BYTES = 12 << 20;
   private static final int ENTRY_OVERHEAD_BYTES = 128;
   private static final int MAX_WAITING_CHANGES_COUNT = 2;
 
@@ -86,6 +87,10 @@ public final class DeferredEntries {
    */
   public long getReplayBytes() {
     return mustReplay() ? deferredBytes : 0;
+  }
+
+  long getDeferredBytes() {
+    return deferredBytes;
   }
 
   public void addChanges(FlushedChanges changes) {

@@ -106,6 +106,10 @@ public final class Partition {
     return deferred.getReplayBytes();
   }
 
+  public long getDeferredBytes() {
+    return deferred.getDeferredBytes();
+  }
+
   /** Takes an encoded CommandBatch that was committed in another leader's term. */
   public void deferBatch(long logIndex, ByteString batch) {
     if (logIndex > getReceivedIndex()) {

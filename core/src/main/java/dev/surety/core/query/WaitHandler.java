@@ -3,6 +3,7 @@ package dev.surety.core.query;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import java.util.HashMap;
 import dev.surety.core.dispatch.Dispatcher;
 import dev.surety.core.leader.LeaderContext;
 import dev.surety.core.state.HeadUpdater;
@@ -47,6 +48,7 @@ final class WaitHandler implements StreamWaits.Listener {
   private final ObligationQueries obligations;
   private final ResourceBudget budget;
   private final Map<String, StreamWaits> streams = new LinkedHashMap<>();
+  private final Map<Long, Wait> waitsById = new HashMap<>();
   private final SequencedSet<String> markedStreams = new LinkedHashSet<>();
   private long nextSequence;
   private long configurationVersion;
@@ -63,6 +65,10 @@ final class WaitHandler implements StreamWaits.Listener {
   }
 
   void startWait(String stream, WaitRequest request, Consumer<PartitionResponse> onResponse) {
+    Wait earlier = waitsById.get(request.getId());
+    if (earlier != null) {
+      expireWait(earlier);
+    }
     int timeoutMs = Math.clamp(request.getTimeoutMs(), 0, MAX_TIMEOUT_MS);
     long deadlineNs = context.getMonotonicNs() + MILLISECONDS.toNanos(timeoutMs);
     var keys = new StreamKeys(stream);
@@ -76,6 +82,9 @@ final class WaitHandler implements StreamWaits.Listener {
             deadlineNs,
             state.getConfiguration().getProcessorsCount());
     streams.computeIfAbsent(stream, key -> new StreamWaits(state, keys, this)).addWait(wait, head);
+    if (request.getId() != 0) {
+      waitsById.put(request.getId(), wait);
+    }
     wait.timeout = context.wakes().schedule(deadlineNs, () -> expireWait(wait));
     if (reserveMemory(wait)) {
       markedStreams.add(stream);
@@ -125,6 +134,7 @@ final class WaitHandler implements StreamWaits.Listener {
         .forEach(
             stream -> stream.waits.forEach(wait -> wait.onResponse.accept(Responses.NOT_LEADER)));
     streams.clear();
+    waitsById.clear();
     markedStreams.clear();
   }
 
@@ -232,6 +242,7 @@ final class WaitHandler implements StreamWaits.Listener {
   private void removeWait(Wait wait) {
     StreamWaits waits = getWaits(wait.stream);
     waits.removeWait(wait);
+    waitsById.remove(wait.request.getId(), wait);
     if (waits.waits.isEmpty()) {
       streams.remove(wait.stream);
       markedStreams.remove(wait.stream);

@@ -1,5 +1,6 @@
 package dev.surety.node.http;
 
+import io.netty.channel.ChannelFutureListener;
 import dev.surety.node.auth.Principal;
 import dev.surety.node.http.event.MediaTypes;
 import dev.surety.node.http.event.Refusals;
@@ -416,8 +417,12 @@ public final class Exchange {
     whenClosed(() -> api.authenticator().removeSession(terminate));
   }
 
-  public void whenClosed(Runnable onClose) {
-    connection.getChannel().closeFuture().addListener(ignored -> onClose.run());
+  /** Returns an action that removes {@code onClose} again, for a connection that is used further. */
+  public Runnable whenClosed(Runnable onClose) {
+    ChannelFuture closed = connection.getChannel().closeFuture();
+    ChannelFutureListener listener = _ -> onClose.run();
+    closed.addListener(listener);
+    return () -> closed.removeListener(listener);
   }
 
   public void finishRequest(int status) {

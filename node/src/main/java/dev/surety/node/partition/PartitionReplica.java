@@ -1,5 +1,8 @@
 package dev.surety.node.partition;
 
+import java.util.concurrent.TimeUnit;
+import dev.surety.protocol.BudgetReservation;
+import dev.surety.core.partition.DeferredEntries;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.surety.core.memory.PartitionMemory;
@@ -42,6 +45,7 @@ final class PartitionReplica implements ScrubbedReplica, PurgedReplica {
   private static final int MAX_QUEUED_BYTES = 4 << 20;
 
   private static final int ENTRY_OVERHEAD_BYTES = 512;
+  private static final int WRITE_POLL_INTERVAL_MS = 2;
 
   private final PartitionRuntime runtime;
   private final Path directory;
@@ -52,6 +56,7 @@ final class PartitionReplica implements ScrubbedReplica, PurgedReplica {
   private final PartitionMemory memory;
   private final int maxQueuedBytes;
 
+  private final BudgetReservation reservation = new BudgetReservation("replica");
   private final AtomicLong commitCount = new AtomicLong();
   private final AtomicLong commitNs = new AtomicLong();
   private final AtomicLong commandCount = new AtomicLong();
@@ -71,6 +76,7 @@ final class PartitionReplica implements ScrubbedReplica, PurgedReplica {
   private @Nullable TermLog termLog;
   private long electedTerm;
   private int queuedBytes;
+  private boolean hasLargeEntry;
 
   PartitionReplica(
       PartitionRuntime runtime,
@@ -218,6 +224,7 @@ final class PartitionReplica implements ScrubbedReplica, PurgedReplica {
           }
           leadingTerm = 0;
         });
+    reservation.releaseAll(memory.replayedEntries);
     RocksStore closed = store;
     store = null;
     if (closed != null) {
@@ -250,6 +257,46 @@ final class PartitionReplica implements ScrubbedReplica, PurgedReplica {
     RocksStore current = store;
     return queuedBytes < maxQueuedBytes
         && (current == null || current.hasCapacity(memory.getBufferBytes()));
+  }
+
+  /** A replica's own bounds admit one entry of any size, so a larger one needs the node's. */
+  @Override
+  public boolean tryAdmitEntry(long byteCount) {
+    if (hasLargeEntry) {
+      return false;
+    }
+    if (leadingTerm > 0 || byteCount <= getMaxDeferredBytes()) {
+      return true;
+    }
+    if (!reservation.tryReserve(memory.replayedEntries, byteCount)) {
+      return false;
+    }
+    hasLargeEntry = true;
+    releaseWhenWritten();
+    return true;
+  }
+
+  private long getMaxDeferredBytes() {
+    return memory.scaleLimit(DeferredEntries.MAX_DEFERRED_BYTES);
+  }
+
+  private void releaseWhenWritten() {
+    Consumer<Partition> check =
+        partition -> {
+          RocksStore current = store;
+          if (current != null
+              && runtime.isAttached(this)
+              && (queuedBytes > 0 || partition.getDeferredBytes() > getMaxDeferredBytes()
+                  || !current.hasCapacity(memory.getBufferBytes()))) {
+            releaseWhenWritten();
+          } else {
+            hasLargeEntry = false;
+            reservation.releaseAll(memory.replayedEntries);
+          }
+        };
+    runtime
+        .getEventLoop()
+        .schedule(() -> runtime.postTask(check), WRITE_POLL_INTERVAL_MS, TimeUnit.MILLISECONDS);
   }
 
   @Override

@@ -3,6 +3,12 @@ package dev.surety.node.http;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import dev.surety.node.ProcessLimits;
+import java.net.URI;
+import java.net.Socket;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.surety.client.NewEvent;
 import dev.surety.client.ObligationStatus;
@@ -216,6 +222,63 @@ class WaitApiTest extends NodeTestBase {
                       "client", TestNode.PROCESSOR, null, 9999, Duration.ZERO))
           .isInstanceOfSatisfying(
               SuretyException.class, failure -> assertThat(failure.getStatus()).isEqualTo(412));
+    }
+  }
+
+  @Test
+  void waitEndsWithItsConnection() throws Exception {
+    String body = createEffect("a", "fail");
+    try (var socket = new Socket("127.0.0.1", URI.create(api.getUrl().toString()).getPort())) {
+      String request =
+          "POST /v1/streams/abandoned/events?wait=processed&timeout=60s HTTP/1.1\r\n"
+              + "Authorization: Bearer %s\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n%s";
+      socket
+          .getOutputStream()
+          .write(request.formatted(TestNode.TOKEN, body.length(), body).getBytes(UTF_8));
+      TestNode.waitUntil(
+          "the leader has the wait",
+          () -> ProcessLimits.MEMORY.waits.getUsedByOwner().containsKey("leader"));
+    }
+
+    long deadlineNs = System.nanoTime() + TIMEOUT.toNanos() / 2;
+    TestNode.waitUntil(
+        "the wait has ended",
+        () -> api.getMetric("surety_http_tails") == 0 || System.nanoTime() - deadlineNs > 0);
+
+    assertThat(api.getMetric("surety_http_tails")).isZero();
+    assertThat(ProcessLimits.MEMORY.waits.getUsed()).isZero();
+  }
+
+  @Test
+  void streamWithTheMostWaitsLosesOneToAnotherStream() throws Exception {
+    var waitCount = new AtomicInteger();
+    try (var server =
+        node.startServer(
+            new ApiOptions.Capacity(1 << 20, 1 << 20, 3, Duration.ofSeconds(60)),
+            (request, route) -> {
+              waitCount.addAndGet(request.hasWait() ? 1 : 0);
+              return route.get();
+            })) {
+      var caller = new ApiCaller(server.getPort(), TestNode.TOKEN);
+      var statuses = new LinkedBlockingQueue<String>();
+      for (int index = 0; index < 3; index++) {
+        Thread.startVirtualThread(
+            new FutureTask<>(
+                () ->
+                    statuses.add(
+                        caller
+                            .post("/v1/streams/heavy" + SETTLED, createEffect("a", "fail"))
+                            .json()
+                            .get("wait_status")
+                            .asText())));
+      }
+      TestNode.waitUntil("three requests wait", () -> waitCount.get() == 3);
+
+      TestNode.waitUntil(
+          "another stream may wait",
+          () -> caller.post("/v1/streams/light" + SETTLED, createEvent("a", "1")).status() == 200);
+
+      assertThat(statuses.take()).isEqualTo("unavailable");
     }
   }
 

@@ -3,6 +3,7 @@ package dev.surety.node.partition;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.surety.core.memory.PartitionMemory;
 import dev.surety.core.apply.StateMachine;
 import dev.surety.core.leader.PartitionSettings;
 import dev.surety.core.port.LanePriority;
@@ -64,11 +65,44 @@ class SnapshotLoadTest implements Replica.Observer {
     replica.closeState();
   }
 
+  @Test
+  void replicasOfOneNodeReplayOneLargeEntryAtATime(@TempDir Path directory) throws Exception {
+    var memory = new PartitionMemory(256 << 20);
+    memory.setReplicaCount(24);
+    PartitionSettings settings = PartitionSettings.DEFAULT.withMemory(memory);
+    PartitionReplica first = createReplica(directory.resolve("first"), settings);
+    PartitionReplica second = createReplica(directory.resolve("second"), settings);
+    first.openState();
+    second.openState();
+
+    List<Boolean> admissions =
+        first
+            .getThread()
+            .submit(
+                () ->
+                    List.of(
+                        first.tryAdmitEntry(15 << 20),
+                        second.tryAdmitEntry(15 << 20),
+                        second.tryAdmitEntry(1000)))
+            .get();
+
+    assertThat(admissions).containsExactly(true, false, true);
+    while (!second.getThread().submit(() -> second.tryAdmitEntry(15 << 20)).get()) {
+      Thread.sleep(1);
+    }
+    first.closeState();
+    second.closeState();
+    assertThat(memory.replayedEntries.getUsed()).isZero();
+  }
+
   private PartitionReplica createReplica(Path directory) {
+    return createReplica(directory, PartitionSettings.DEFAULT);
+  }
+
+  private PartitionReplica createReplica(Path directory, PartitionSettings settings) {
     var clock = new SystemClock();
     var ports =
         new PartitionPorts("a", new LocalProcess(1, _ -> false), clock, null, null, null, null);
-    PartitionSettings settings = PartitionSettings.DEFAULT;
     var runtime =
         new PartitionRuntime(
             0,

@@ -1,5 +1,6 @@
 package dev.surety.raft.node;
 
+import dev.surety.raft.replica.ReceiveBudget;
 import dev.surety.raft.CorruptLogException;
 import dev.surety.raft.KnownVoters;
 import dev.surety.raft.LogListener;
@@ -131,7 +132,8 @@ public final class RaftNode implements AutoCloseable {
             nodeId -> hasHungDisk.test(nodeId),
             transport,
             BLOCKING_EXECUTOR,
-            new Throttle(policy.installBytesPerSecond()));
+            new Throttle(policy.installBytesPerSecond()),
+            new ReceiveBudget(options.limits().sendBufferBytes()));
     compactor =
         new LogCompactor(
             store,

@@ -26,6 +26,7 @@ final class BufferedLog implements ConsensusPorts.Storage {
   private final BiConsumer<String, RaftMessage> sendMessage;
   private final Consumer<Throwable> onFailure;
   private final List<CachedEntry> cache = new ArrayList<>();
+  private final List<Runnable> notifications = new ArrayList<>();
   private List<LogRecord> records = new ArrayList<>();
   private List<Runnable> actions = new ArrayList<>();
   private long cachedBytes;
@@ -51,6 +52,18 @@ final class BufferedLog implements ConsensusPorts.Storage {
   /** Runs {@code action} on this or the writer's thread, unless a write fails. */
   void runAfterWrites(Runnable action) {
     actions.add(action);
+  }
+
+  /** Like {@link #runAfterWrites}, but once {@link #trimCache} can drop what was written. */
+  void runWhenTrimmable(Runnable action) {
+    notifications.add(action);
+  }
+
+  long getEntryBytes(long index) {
+    long offset = cache.isEmpty() ? -1 : index - cache.getFirst().entry().index();
+    return offset >= 0
+        ? cache.get(Math.toIntExact(offset)).entry().getSize()
+        : log.sumBytes(index, index);
   }
 
   @Override
@@ -100,13 +113,16 @@ final class BufferedLog implements ConsensusPorts.Storage {
   }
 
   void submitWrites() {
-    if (records.isEmpty() && actions.isEmpty()) {
+    if (records.isEmpty() && actions.isEmpty() && notifications.isEmpty()) {
       return;
     }
     List<Runnable> dueActions = actions;
     actions = new ArrayList<>();
+    List<Runnable> dueNotifications = List.copyOf(notifications);
+    notifications.clear();
     if (records.isEmpty() && durableWriteCount == submittedWriteCount) {
       dueActions.forEach(Runnable::run);
+      dueNotifications.forEach(Runnable::run);
       return;
     }
     long writeNumber = ++submittedWriteCount;
@@ -116,6 +132,7 @@ final class BufferedLog implements ConsensusPorts.Storage {
           if (failure == null) {
             dueActions.forEach(Runnable::run);
             durableWriteCount = writeNumber;
+            dueNotifications.forEach(Runnable::run);
           } else {
             onFailure.accept(failure);
           }

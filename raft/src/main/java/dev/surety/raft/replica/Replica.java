@@ -74,6 +74,7 @@ public final class Replica implements ReplicatedLog {
   private final RaftCore core;
   private final DiskCheck check;
   private final int windowBytes;
+  private final ReceiveBudget.Share receivedBytes;
 
   /** Long enough for the other voters to elect another leader. */
   private final Duration stalledLeaderTimeout;
@@ -105,6 +106,8 @@ public final class Replica implements ReplicatedLog {
     this.onClosed = onClosed;
     groupId = storage.log().getGroupId();
     this.listener = listener;
+    receivedBytes = context.receiveBudget().new Share();
+    stopped.whenComplete((_, _) -> receivedBytes.close());
     windowBytes =
         Math.toIntExact(context.options().limits().groupBacklogBytes() / BACKLOG_WINDOW_COUNT);
     stalledLeaderTimeout = context.options().electionTimeout().multipliedBy(2);
@@ -186,14 +189,39 @@ public final class Replica implements ReplicatedLog {
         && context.network().hasStalledWithin(senderId, stalledLeaderTimeout)) {
       return;
     }
-    if (!loop.tryRunInline(() -> handleInline(senderId, senderRunId, message))) {
+    long byteCount = message instanceof RaftMessage.Append append ? sumEntryBytes(append) : 0;
+    if (byteCount >= ReceiveBudget.MIN_COUNTED_BYTES) {
+      receiveLargeAppend(senderId, senderRunId, message, byteCount);
+    } else if (!loop.tryRunInline(() -> handleInline(senderId, senderRunId, message))) {
+      submitInput(_ -> handleMessage(senderId, senderRunId, message));
+    }
+  }
+
+  /** The leader repeats an append that is dropped here, as it does a lost one. */
+  private void receiveLargeAppend(
+      String senderId, long senderRunId, RaftMessage message, long byteCount) {
+    if (receivedBytes.tryReserve(byteCount)) {
       submitInput(
           _ -> {
-            if (!exceedsBacklog(message)) {
-              check.handleMessage(senderId, senderRunId, message, getNowNs());
-            }
+            handleMessage(senderId, senderRunId, message);
+            // The burst that follows the write drops the entries from the cache.
+            writes.runWhenTrimmable(() -> loop.execute(() -> receivedBytes.release(byteCount)));
           });
     }
+  }
+
+  private void handleMessage(String senderId, long senderRunId, RaftMessage message) {
+    if (!exceedsBacklog(message)) {
+      check.handleMessage(senderId, senderRunId, message, getNowNs());
+    }
+  }
+
+  private static long sumEntryBytes(RaftMessage.Append append) {
+    long byteCount = 0;
+    for (LogEntry entry : append.entries()) {
+      byteCount += entry.getSize();
+    }
+    return byteCount;
   }
 
   /** A leader's thread wakes for a commit, and a follower's for a heartbeat or many entries. */
@@ -455,7 +483,9 @@ public final class Replica implements ReplicatedLog {
     public boolean canAcceptEntries() {
       return isRunning()
           && writes.getCachedBytes() <= (long) BACKLOG_WINDOW_COUNT * windowBytes
-          && listener.canAcceptEntries();
+          && listener.canAcceptEntries()
+          && listener.tryAdmitEntry(
+              writes.getEntryBytes(core.getDeliveredIndex() + 1));
     }
 
     @Override

@@ -21,7 +21,8 @@ public record ReplicaContext(
     Predicate<String> hasHungDisk,
     PeerTransport network,
     Executor blockingExecutor,
-    Throttle receiveThrottle) {
+    Throttle receiveThrottle,
+    ReceiveBudget receiveBudget) {
   String getNodeId() {
     return options.nodeId();
   }

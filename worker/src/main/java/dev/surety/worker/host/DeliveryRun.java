@@ -25,6 +25,7 @@ public final class DeliveryRun {
   private final Delivery delivery;
   private final LoadedProcessor loaded;
   private final @Nullable HostState state;
+  private final OutputMeter meter;
   private final Consumer<DeliveryResult> onFinished;
   private final DeliveryResult.Builder result;
   private Map<String, StateEntry> changes = Map.of();
@@ -45,7 +46,9 @@ public final class DeliveryRun {
       Delivery delivery,
       LoadedProcessor loaded,
       @Nullable HostState state,
+      OutputMeter meter,
       Consumer<DeliveryResult> onFinished) {
+    this.meter = meter;
     this.delivery = delivery;
     this.loaded = loaded;
     this.state = state;
@@ -71,7 +74,7 @@ public final class DeliveryRun {
           delivery.hasMigrateFromStateVersion() && result.getProcessedCount() == 0
               ? new StateMigration(loaded, hostState, delivery)
               : createEventContext(hostState, event);
-      context = firstContext;
+      setContext(firstContext);
     }
     EventResult eventResult;
     long eventBytes;
@@ -152,11 +155,30 @@ public final class DeliveryRun {
       if (resultTaken) {
         throw new IllegalStateException("migrateState: returned after its event had timed out");
       }
-      context = eventContext;
+      setContext(eventContext);
     }
     EventResult eventResult = processEvent(eventContext, event);
     allChanges.putAll(eventResult.changes);
     return new EventResult(allChanges, eventResult.output);
+  }
+
+  private void setContext(StateTransaction next) {
+    if (context != null && context.isRefused()) {
+      throw new IllegalStateException("migrateState: the worker has no memory for its changes");
+    }
+    next.setMeter(meter);
+    context = next;
+  }
+
+  /** Ends the call. Returns false, and stops before its event, if the meter has refused it. */
+  private boolean finishCall() {
+    boolean isRefused = context != null && context.isRefused();
+    context = null;
+    if (isRefused) {
+      stopped = true;
+      result.setDeclined(result.getProcessedCount() == 0 && !resultTaken);
+    }
+    return !isRefused;
   }
 
   private boolean hasNextEvent() {
@@ -164,9 +186,10 @@ public final class DeliveryRun {
   }
 
   private synchronized void recordFailure(Throwable cause) {
-    context = null;
-    failure = cause;
-    stopped = true;
+    if (finishCall()) {
+      failure = cause;
+      stopped = true;
+    }
   }
 
   private synchronized boolean acceptOutput(
@@ -174,7 +197,9 @@ public final class DeliveryRun {
       Map<String, StateEntry> eventChanges,
       @Nullable EventOutput output,
       long eventBytes) {
-    context = null;
+    if (!finishCall()) {
+      return false;
+    }
     outputBytes += eventBytes;
     // An event that does not fit into this result runs again, as the first of the next delivery.
     stopped |= outputBytes > Limits.MAX_BATCH_BYTES;

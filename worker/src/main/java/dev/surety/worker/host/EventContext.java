@@ -1,5 +1,6 @@
 package dev.surety.worker.host;
 
+import dev.surety.protocol.HeapSizes;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.surety.protocol.Declarations;
@@ -79,6 +80,7 @@ final class EventContext extends StateTransaction implements ProcessorContext {
         .ifPresent(
             time ->
                 request.setNotBeforeMs(time.timeMs()).setNotBeforeRoundingNs(time.roundingNs()));
+    countBytes(request.getPayloadJson().size());
     getOutput().addObligations(request);
   }
 
@@ -133,6 +135,7 @@ final class EventContext extends StateTransaction implements ProcessorContext {
 
   private EventOutput.Builder getOutput() {
     checkOpen();
+    countBytes(HeapSizes.ITEM_BYTES);
     if (output == null) {
       output = EventOutput.newBuilder().setSourceOffset(offset);
     }
@@ -155,7 +158,9 @@ final class EventContext extends StateTransaction implements ProcessorContext {
         .setDueAtRoundingNs(time.roundingNs());
   }
 
-  private static ByteString encodeData(String description, Object value) {
-    return UnsafeByteOperations.unsafeWrap(Json.encodeData(description, value));
+  private ByteString encodeData(String description, Object value) {
+    byte[] data = Json.encodeData(description, value);
+    countBytes(data.length);
+    return UnsafeByteOperations.unsafeWrap(data);
   }
 }

@@ -90,6 +90,10 @@ public final class HostRunner {
 
   /** For a caller that may stop between events or abandon one. */
   public DeliveryRun startDelivery(Delivery delivery) {
+    return startDelivery(delivery, OutputMeter.UNLIMITED);
+  }
+
+  public DeliveryRun startDelivery(Delivery delivery, OutputMeter meter) {
     LoadedProcessor loaded = getProcessor(delivery.getProcessorId());
     HostId host = HostId.of(delivery);
     StateCache.Entry cached = cache.takeEntry(host);
@@ -105,6 +109,7 @@ public final class HostRunner {
         delivery,
         loaded,
         state,
+        meter,
         result -> {
           if (state == null || omittedByNode || state.getByteCount() > maxUncachedStateBytes) {
             boolean advanced = result.getProcessedCount() > 0;

@@ -1,5 +1,6 @@
 package dev.surety.worker.host;
 
+import dev.surety.protocol.HeapSizes;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.surety.protocol.StateEntry;
@@ -15,11 +16,16 @@ import java.util.TreeSet;
 
 /** Collects the state changes of one call of a processor. It never changes the host's state. */
 abstract class StateTransaction implements ProcessorState {
+  /** A change is an entry here, and another in the host's state. */
+  private static final int CHANGE_BYTES = 2 * HeapSizes.ITEM_BYTES;
+
   final long offset;
   private final HostState state;
   private final UnknownFields unknownFields;
   private final Map<String, StateEntry> changes = new LinkedHashMap<>(4);
+  private OutputMeter meter = OutputMeter.UNLIMITED;
   private boolean hasReadState;
+  private volatile boolean isRefused;
   private volatile boolean closed;
 
   /**
@@ -43,6 +49,25 @@ abstract class StateTransaction implements ProcessorState {
   final Map<String, StateEntry> finishChanges() {
     unknownFields.mergeChanges(changes, state::findEntry).forEach(this::changeState);
     return changes;
+  }
+
+  final void setMeter(OutputMeter outputMeter) {
+    meter = outputMeter;
+  }
+
+  /** Whether the meter has ended this call, whatever the processor has made of the exception. */
+  final boolean isRefused() {
+    return isRefused;
+  }
+
+  final void countBytes(long byteCount) {
+    if (!meter.tryAddBytes(byteCount)) {
+      isRefused = true;
+      close();
+      throw new IllegalStateException(
+          "context: the worker has no memory for the event at offset %d, which runs again later"
+              .formatted(offset));
+    }
   }
 
   final boolean hasReadState() {
@@ -106,7 +131,10 @@ abstract class StateTransaction implements ProcessorState {
     if (value.equals(entry == null ? ByteString.EMPTY : entry.getValueJson())) {
       changes.remove(name);
     } else {
-      changes.put(name, StateEntry.newBuilder().setKey(name).setValueJson(value).build());
+      StateEntry old =
+          changes.put(name, StateEntry.newBuilder().setKey(name).setValueJson(value).build());
+      countBytes(
+          value.size() + (old == null ? CHANGE_BYTES + name.length() : -old.getValueJson().size()));
     }
   }
 }

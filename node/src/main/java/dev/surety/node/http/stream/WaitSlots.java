@@ -1,5 +1,8 @@
 package dev.surety.node.http.stream;
 
+import dev.surety.protocol.ErrorCode;
+import dev.surety.core.query.Responses;
+import java.util.concurrent.ThreadLocalRandom;
 import dev.surety.connectors.ConfigurationException;
 import dev.surety.connectors.Units;
 import dev.surety.node.ProcessLimits;
@@ -20,15 +23,22 @@ import java.util.concurrent.CompletableFuture;
 /** Admits the requests that wait. They hold connections as live tails do, and share their limit. */
 final class WaitSlots {
   /** What one request holds until its leader has answered. Is closed on its event loop. */
-  interface Slot extends AutoCloseable {
+  record Slot(ClientBudget.Holding connection, Runnable onClose) implements AutoCloseable {
     @Override
-    void close();
+    public void close() {
+      connection.close();
+      onClose.run();
+    }
   }
 
   private static final int DEFAULT_TIMEOUT_MS = 10_000;
   private static final int MAX_TIMEOUT_MS = 60_000;
   private static final int REQUEST_BYTES = 2048;
   private static final int OFFSET_BYTES = 24;
+  private static final PartitionResponse EVICTED =
+      Responses.createError(
+          ErrorCode.ERROR_CODE_OVERLOADED,
+          "waiting requests: the node is at its limit, and has ended one of the client with the most");
 
   private final ApiContext api;
   private final TenantShares shares;
@@ -65,12 +75,11 @@ final class WaitSlots {
     shares.reserveAmount(exchange.getPrincipal(), 1);
     ClientBudget.Holding connection = api.tailBudget().createHolding(exchange);
     var memory = new BudgetReservation("wait");
-    Slot slot =
-        () -> {
+    var slot =
+        new Slot(connection, () -> {
           memory.close();
-          connection.close();
           shares.releaseAmount(exchange.getPrincipal(), 1);
-        };
+        });
     if (!connection.tryAdd(1, 0)) {
       slot.close();
       throw new ApiException(
@@ -93,10 +102,33 @@ final class WaitSlots {
   CompletableFuture<PartitionResponse> runWait(
       Exchange exchange, Slot slot, WaitRequest.Builder wait) {
     exchange.releaseBytes();
+    wait.setId(ThreadLocalRandom.current().nextLong() | 1);
+    CompletableFuture<PartitionResponse> response = sendWait(exchange, wait);
+    var result = new CompletableFuture<PartitionResponse>();
+    // The slot stays until the leader has answered, so that it also bounds the leader's memory.
+    Runnable cancel =
+        () -> {
+          if (!response.isDone() && result.complete(EVICTED)) {
+            var _ = sendWait(exchange, wait.setTimeoutMs(0));
+          }
+        };
+    slot.connection().allowEviction(cancel);
+    Runnable stopWatching = exchange.whenClosed(cancel);
+    response.whenCompleteAsync(
+        (value, failure) -> {
+          stopWatching.run();
+          slot.close();
+          var _ = failure == null ? result.complete(value) : result.completeExceptionally(failure);
+        },
+        exchange.getEventLoop());
+    return result;
+  }
+
+  private CompletableFuture<PartitionResponse> sendWait(
+      Exchange exchange, WaitRequest.Builder wait) {
     return api.backend()
         .router()
         .routeRequest(
-            PartitionRequest.newBuilder().setStream(exchange.getStream()).setWait(wait).build())
-        .whenCompleteAsync((_, _) -> slot.close(), exchange.getEventLoop());
+            PartitionRequest.newBuilder().setStream(exchange.getStream()).setWait(wait).build());
   }
 }
