@@ -63,10 +63,14 @@ public final class NodeMemory {
   /** The tokens from resolvers, which are outside the pools. */
   public final long tokenCacheBytes;
 
+  /** The scheduler's accounts and targets, which are outside the pools. */
+  public final long maxScopeBytes;
+
   private final List<Stage> stages = new ArrayList<>();
 
   public NodeMemory(long heapBytes) {
     tokenCacheBytes = heapBytes / 64;
+    maxScopeBytes = heapBytes / 4;
     replayedEntries = new ResourceBudget(heapBytes / 32);
     long poolBytes = MemoryPool.CONNECTIONS.getBytes(heapBytes);
     anonymousConnectionBytes = poolBytes / 5 * 4;

@@ -187,6 +187,20 @@ final class Budget extends TimerQueue.Element {
     return holders.isEmpty() && nowNs >= getIdleNs() && !hasTransientSlots(nowNs);
   }
 
+  /** Returns the adaptive rate if its Retry-After outlasts all other state, and otherwise null. */
+  @Nullable AdaptiveRate findLongPause(long nowNs) {
+    return holders.isEmpty()
+            && !probes.hasFault()
+            && !hasTransientSlots(nowNs)
+            && getResumeNs() >= Math.max(window.getIdleNs(), nowNs + Pause.MIN_REMAINING_NS)
+        ? adaptiveRate
+        : null;
+  }
+
+  void restorePause(AdaptiveRate paused) {
+    adaptiveRate = paused;
+  }
+
   ScopeGrant.Builder createGrant(Holder holder, long nowNs) {
     ScopeGrant.Builder grant =
         ScopeGrant.newBuilder()

@@ -1,5 +1,6 @@
 package dev.surety.core.schedule;
 
+import java.util.HashMap;
 import dev.surety.protocol.PermitScope;
 import dev.surety.protocol.PermitSyncReply;
 import dev.surety.protocol.PermitSyncRequest;
@@ -40,6 +41,11 @@ final class PermitIssuer {
   private final Map<String, Set<Budget>> failingTargets = new LinkedHashMap<>();
   private final TimerQueue<Budget> timers = new TimerQueue<>();
 
+  /** All that remains of the budgets that only wait for a long Retry-After. */
+  private final Map<PermitScope, AdaptiveRate> pauses = new HashMap<>();
+
+  private long nextSweepNs = Timing.DISTANT_PAST;
+
   /**
    * @param definitions a live view; the caller reports each change to {@link #updateLimits}
    */
@@ -51,6 +57,7 @@ final class PermitIssuer {
   void updateLimits(
       @Nullable ProviderDefinition previous, ProviderDefinition definition, long nowNs) {
     Set<String> accounts = ScopeLimit.findAffectedAccounts(previous, definition);
+    Pause.listEndedIds(pauses.keySet(), previous, definition).forEach(pauses::remove);
     for (Budget budget : budgets.values()) {
       if (budget.id.getProvider().equals(definition.getName())
           && (accounts == null || accounts.contains(budget.id.getAccount()))) {
@@ -133,9 +140,16 @@ final class PermitIssuer {
   private Budget getOrCreateBudget(PermitScope scope) {
     return budgets.computeIfAbsent(
         scope,
-        id ->
+        id -> {
+          var budget =
             new Budget(
-                id, ScopeLimit.of(definitions.get(id.getProvider()), id), lease.getFenceEndNs()));
+                id, ScopeLimit.of(definitions.get(id.getProvider()), id), lease.getFenceEndNs());
+          AdaptiveRate paused = pauses.remove(id);
+          if (paused != null) {
+            budget.restorePause(paused);
+          }
+          return budget;
+        });
   }
 
   private void applyReport(IssuerSession session, ScopeReport report, long sentNs, long nowNs) {
@@ -166,7 +180,7 @@ final class PermitIssuer {
   private void issueDueTokens(long nowNs, long roundTripNs) {
     for (Budget budget; (budget = timers.pollDueElement(nowNs)) != null; ) {
       long wakeNs = budget.issueTokens(nowNs, roundTripNs);
-      if (budget.isRemovable(nowNs)) {
+      if (budget.isRemovable(nowNs) || trySavePause(budget, nowNs)) {
         budgets.remove(budget.id);
         misconfiguredBudgets.remove(budget);
         getFailingTargets(budget).remove(budget);
@@ -174,6 +188,21 @@ final class PermitIssuer {
         timers.setWakeNs(budget, wakeNs);
       }
     }
+    if (nowNs >= nextSweepNs) {
+      nextSweepNs = nowNs + Timing.SECOND_NS;
+      pauses.values().removeIf(paused -> paused.getRecoveredNs() <= nowNs);
+    }
+  }
+
+  private boolean trySavePause(Budget budget, long nowNs) {
+    AdaptiveRate paused =
+        budgets.size() > Pause.MIN_SCOPE_COUNT && !retryAfterBudgets.contains(budget)
+            ? budget.findLongPause(nowNs)
+            : null;
+    if (paused != null) {
+      pauses.put(budget.id, paused);
+    }
+    return paused != null;
   }
 
   private ScopeGrant.Builder createGrant(Holder holder, long nowNs) {

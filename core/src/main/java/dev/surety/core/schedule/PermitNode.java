@@ -47,6 +47,11 @@ public final class PermitNode {
     issuerRole = new IssuerRole(definitions, transport, scheduler::getNowNs);
   }
 
+  /** Above this heap for accounts and targets, the providers that have most of them wait. */
+  public void setMaxScopeBytes(long byteCount) {
+    scheduler.setMaxScopeBytes(byteCount);
+  }
+
   /** Applies {@code configuration}, unless this or a newer version was applied. */
   public void applyConfiguration(ClusterConfiguration configuration) {
     if (configuration.getVersion() <= configurationVersion) {

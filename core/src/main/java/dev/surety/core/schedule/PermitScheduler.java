@@ -32,6 +32,11 @@ final class PermitScheduler {
   /** A doubt's first resolution is urgent. After this many attempts, the next is a retry. */
   private static final int MIN_RETRY_ATTEMPT_COUNT = 2;
 
+  /** An estimate of the heap for a scope with its queue, and for its budget at the issuer. */
+  private static final long SCOPE_BYTES = 4096;
+
+  private static final long PAUSE_BYTES = 512;
+
   final RefusalTracker refusals = new RefusalTracker(this::getNowNs);
   final CallTracker calls = new CallTracker();
 
@@ -42,6 +47,7 @@ final class PermitScheduler {
   private final TimerQueue<Scope> timers = new TimerQueue<>();
   private long leaseEndNs = Timing.DISTANT_PAST;
   private long nextSweepNs;
+  private long maxScopeBytes = Long.MAX_VALUE;
 
   PermitScheduler(Clock clock, ReportQueue reports) {
     this.clock = clock;
@@ -52,6 +58,10 @@ final class PermitScheduler {
   /** Returns the monotonic time since construction, which all times of this package use. */
   long getNowNs() {
     return clock.getMonotonicNs() - originNs;
+  }
+
+  void setMaxScopeBytes(long byteCount) {
+    maxScopeBytes = byteCount;
   }
 
   Collection<Scope> getProviders() {
@@ -96,7 +106,7 @@ final class PermitScheduler {
   @Nullable Permit tryAcquire(PermitRequest request) {
     long nowNs = getNowNs();
     Scope provider = getOrCreateProvider(request.provider(), nowNs);
-    if (!canBypassQueue(provider, request.stream(), nowNs)) {
+    if (!canBypassQueue(provider, request.stream(), nowNs) || exceedsMemory(provider)) {
       return null;
     }
     Scope innermost = provider.resolveScope(request.account(), request.target(), nowNs);
@@ -136,7 +146,11 @@ final class PermitScheduler {
 
   void cancelWaiter(Waiter waiter) {
     Scope scope = waiter.queueScope;
-    if (scope != null) {
+    if (waiter.pause != null) {
+      waiter.pause.waiters.remove(waiter);
+      waiter.pause = null;
+      getOrCreateProvider(waiter.request.provider(), getNowNs()).totalWaiterCount--;
+    } else if (scope != null) {
       Objects.requireNonNull(scope.queue).remove(waiter, getNowNs());
       releaseInnerTokens(waiter);
       waiter.queueScope = null;
@@ -147,8 +161,12 @@ final class PermitScheduler {
 
   WaitReason getWaitReason(Waiter waiter) {
     Scope queueScope = waiter.queueScope;
-    if (queueScope == null) {
+    if (queueScope == null && waiter.pause == null) {
       return WaitReason.WAIT_REASON_READY;
+    } else if (queueScope == null) {
+      return getOrCreateProvider(waiter.request.provider(), getNowNs()).getLimit().paused()
+          ? WaitReason.WAIT_REASON_PAUSED
+          : WaitReason.WAIT_REASON_THROTTLED;
     }
     long nowNs = getNowNs();
     WaitReason reason = queueScope.getLimitReason(waiter.request.stream(), nowNs);
@@ -200,7 +218,13 @@ final class PermitScheduler {
     }
     if (nowNs >= nextSweepNs) {
       nextSweepNs = nowNs + Timing.SECOND_NS;
-      providers.values().forEach(provider -> removeIdleScopes(provider, nowNs));
+      for (Scope provider : providers.values()) {
+        boolean wasFull = exceedsMemory(provider);
+        removeIdleScopes(provider, nowNs);
+        if (endPauses(provider, nowNs) || wasFull) {
+          dispatchWaiters(provider, nowNs);
+        }
+      }
     }
   }
 
@@ -236,7 +260,7 @@ final class PermitScheduler {
       return false;
     }
     Waiter waiter =
-        availableCount > scope.awaitedCount
+        availableCount > scope.awaitedCount && !exceedsMemory(scope)
             ? queue.poll(nowNs, scope.health.getQueueMode(scope.getLimit(), nowNs))
             : queue.pollAdmitted(nowNs);
     if (waiter == null) {
@@ -368,7 +392,64 @@ final class PermitScheduler {
     return provider;
   }
 
+  /**
+   * Whether {@code scope} is a provider whose waiters must not start, because each can add scopes.
+   * The other providers have an equal share of the limit in any case.
+   */
+  private boolean exceedsMemory(Scope scope) {
+    return estimateInnerBytes(scope) > maxScopeBytes / providers.size()
+        && providers.values().stream().mapToLong(PermitScheduler::estimateInnerBytes).sum()
+            > maxScopeBytes;
+  }
+
+  private static long estimateInnerBytes(Scope scope) {
+    return scope.parent != null
+        ? 0
+        : scope.innerScopeCount * SCOPE_BYTES + scope.pauses.size() * PAUSE_BYTES;
+  }
+
+  private void savePause(Scope scope, long nowNs) {
+    Pause pause = scope.pauses.computeIfAbsent(scope.id, unused -> new Pause());
+    scope.pause = pause;
+    scope.health.savePause(pause);
+    FairQueue queue = scope.queue;
+    for (Waiter waiter;
+        queue != null && (waiter = queue.poll(nowNs, FairQueue.Mode.ALTERNATING)) != null; ) {
+      releaseInnerTokens(waiter);
+      waiter.queueScope = null;
+      waiter.pause = pause;
+      pause.waiters.add(waiter);
+      reports.recordChange(scope); // The issuer keeps a budget for as long as it has demand.
+    }
+    if (scope.getWaiterCount() == 0) {
+      timers.setWakeNs(scope, Timing.NEVER);
+    }
+  }
+
+  /** Returns the waiters of ended pauses to the queue of {@code provider}, and whether any were. */
+  private boolean endPauses(Scope provider, long nowNs) {
+    int previousCount = provider.getWaiterCount();
+    for (var pauses = provider.pauses.values().iterator(); pauses.hasNext(); ) {
+      Pause pause = pauses.next();
+      if (pause.retryNs <= nowNs) {
+        for (Waiter waiter : pause.waiters) {
+          waiter.pause = null;
+          addWaiter(provider, waiter, nowNs);
+        }
+        pause.waiters.clear();
+        // Until then, a restored scope knows that it was throttled.
+        if (pause.retryNs + Scope.HEALTH_RETENTION_NS <= nowNs) {
+          pauses.remove();
+        }
+      }
+    }
+    return provider.getWaiterCount() > previousCount;
+  }
+
   private void removeIdleScopes(Scope scope, long nowNs) {
+    if (scope.shouldSavePause(nowNs)) {
+      savePause(scope, nowNs);
+    }
     if (scope.getWaiterCount() == 0) {
       scope.queue = null; // Its tables never shrink.
     }
@@ -376,6 +457,8 @@ final class PermitScheduler {
       reports.addScope(scope, false);
     }
     scope.children.values().forEach(child -> removeIdleScopes(child, nowNs));
+    int childCount = scope.children.size();
     scope.children.values().removeIf(child -> child.isRemovable(nowNs));
+    scope.root.innerScopeCount -= childCount - scope.children.size();
   }
 }

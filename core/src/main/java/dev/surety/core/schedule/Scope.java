@@ -1,5 +1,7 @@
 package dev.surety.core.schedule;
 
+import java.util.Objects;
+import java.util.LinkedHashMap;
 import dev.surety.core.effect.Contracts;
 import dev.surety.protocol.PermitScope;
 import dev.surety.protocol.ProviderDefinition;
@@ -19,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** One node's tokens, calls and waiters for a provider, an account or a target. */
 final class Scope extends TimerQueue.Element {
   private static final long PREFETCH_RETENTION_NS = 10 * Timing.SECOND_NS;
-  private static final long HEALTH_RETENTION_NS = 60 * Timing.SECOND_NS;
+  static final long HEALTH_RETENTION_NS = 60 * Timing.SECOND_NS;
 
   /** How soon a blocked stream notices that the permits of others have ended. */
   private static final long UNBLOCK_INTERVAL_NS = 25 * Timing.MILLISECOND_NS;
@@ -55,6 +57,15 @@ final class Scope extends TimerQueue.Element {
   /** For a provider: the waiters of all its scopes. */
   long totalWaiterCount;
 
+  /** For a provider: the accounts and targets that have a scope. */
+  int innerScopeCount;
+
+  /** The provider's, by the id of an account or a target. */
+  final Map<PermitScope, Pause> pauses;
+
+  /** The entry in {@link #pauses} that has this scope's Retry-After, or once had. */
+  @Nullable Pause pause;
+
   /** For a provider: the issuer's latest figures. */
   @Nullable ProviderTotals totals;
 
@@ -82,6 +93,11 @@ final class Scope extends TimerQueue.Element {
     root = parent == null ? this : parent.root;
     defaultLimit = parent == null ? new DefaultPermitLimit() : parent.defaultLimit;
     health = new ScopeHealth(nowNs);
+    pauses = parent == null ? new LinkedHashMap<>() : parent.pauses;
+    pause = pauses.isEmpty() ? null : pauses.get(id);
+    if (pause != null) {
+      health.restorePause(pause);
+    }
     users = id.hasTarget() ? null : new ScopeUsers();
     limit = ScopeLimit.of(parent == null ? null : parent.root.definition, id);
     creationNs = nowNs;
@@ -98,6 +114,7 @@ final class Scope extends TimerQueue.Element {
               this,
               nowNs);
       children.put(name, child);
+      root.innerScopeCount++;
     }
     return child;
   }
@@ -105,9 +122,13 @@ final class Scope extends TimerQueue.Element {
   /** For a provider: returns the innermost scope that a call has to pass. */
   Scope resolveScope(String account, String target, long nowNs) {
     Scope accountScope = getOrCreateChild(account, nowNs);
-    return targetsLimited
+    return targetsLimited || accountScope.hasPausedTarget(target)
         ? accountScope.getOrCreateChild(target, nowNs)
         : accountScope.children.getOrDefault(target, accountScope);
+  }
+
+  private boolean hasPausedTarget(String target) {
+    return !pauses.isEmpty() && pauses.containsKey(id.toBuilder().setTarget(target).build());
   }
 
   /** For a provider: like {@link #resolveScope}, but among the scopes that exist. */
@@ -141,6 +162,8 @@ final class Scope extends TimerQueue.Element {
     ProviderDefinition previous = definition;
     definition = newDefinition;
     targetsLimited = ScopeLimit.of(newDefinition.getTargetLimit(), false).isLimited();
+    Pause.listEndedIds(pauses.keySet(), previous, newDefinition)
+        .forEach(endedId -> Objects.requireNonNull(pauses.get(endedId)).retryNs = Timing.DISTANT_PAST);
     affectedScopes.forEach(
         scope -> {
           if (scope.health.getRetryNs() != Timing.DISTANT_PAST
@@ -321,7 +344,7 @@ final class Scope extends TimerQueue.Element {
   ScopeReport createReport(long nowNs) {
     prefetching =
         parent == null
-            || (!id.hasTarget() && needsTokens() && nowNs - lastUseNs < PREFETCH_RETENTION_NS);
+            || (!id.hasTarget() && needsTokens() && nowNs - lastUseNs < PREFETCH_RETENTION_NS && !isSavedInPause(nowNs));
     int retainedCount = keepSpare && prefetching ? Integer.MAX_VALUE : getNeededCount();
     while (getTokenCount() > retainedCount) {
       if (futureTokensNs.pollLast() == null) {
@@ -388,7 +411,23 @@ final class Scope extends TimerQueue.Element {
 
   /** Returns whether the issuer still holds spare tokens ready for an account that is not used. */
   boolean isPrefetchStale(long nowNs) {
-    return parent != null && prefetching && nowNs - lastUseNs >= PREFETCH_RETENTION_NS;
+    return parent != null && prefetching && (nowNs - lastUseNs >= PREFETCH_RETENTION_NS || isSavedInPause(nowNs));
+  }
+
+  /** Whether a {@link Pause} should take over its Retry-After and its waiters. */
+  boolean shouldSavePause(long nowNs) {
+    return parent != null
+        && root.innerScopeCount > Pause.MIN_SCOPE_COUNT
+        && health.getRetryNs() >= nowNs + Pause.MIN_REMAINING_NS
+        && !health.hasFault()
+        && getWaiterCount() + (pause == null ? 0 : pause.waiters.size()) <= Pause.MAX_WAITER_COUNT;
+  }
+
+  private boolean isSavedInPause(long nowNs) {
+    return pause != null
+        && pause.retryNs == health.getRetryNs()
+        && nowNs < pause.retryNs
+        && !health.hasFault();
   }
 
   /** Returns whether removing this scope loses nothing. */
@@ -399,8 +438,8 @@ final class Scope extends TimerQueue.Element {
         && !prefetching
         && !isStalled(nowNs)
         && getWaiterCount() + getPermitCount() + getTokenCount() + requestedCount == 0
-        && nowNs >= health.getRetryNs()
-        && nowNs - lastUseNs >= (health.isHealthy() ? Timing.SECOND_NS : HEALTH_RETENTION_NS);
+        && (isSavedInPause(nowNs) || (nowNs >= health.getRetryNs()
+        && nowNs - lastUseNs >= (health.isHealthy() ? Timing.SECOND_NS : HEALTH_RETENTION_NS)));
   }
 
   /** Returns NONE if only the ordinary limits apply. */

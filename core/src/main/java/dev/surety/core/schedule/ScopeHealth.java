@@ -179,6 +179,19 @@ final class ScopeHealth {
     retryNs = Math.max(retryNs, nowNs + delayNs);
   }
 
+  void savePause(Pause pause) {
+    pause.retryNs = retryNs;
+    pause.throttled = throttled;
+    pause.pausedAtSameRate = pausedAtSameRate;
+  }
+
+  void restorePause(Pause pause) {
+    retryNs = pause.retryNs;
+    throttled = pause.throttled;
+    pausedAtSameRate = pause.pausedAtSameRate;
+    sameRateEndNs = pausedAtSameRate ? retryNs : Timing.DISTANT_PAST;
+  }
+
   void endRetryAfter() {
     retryNs = Timing.DISTANT_PAST;
   }

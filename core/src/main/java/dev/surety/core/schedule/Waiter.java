@@ -24,6 +24,9 @@ final class Waiter extends IndexedHeap.Element implements PermitSource.Ticket {
   /** The scope in whose queue this waits, or null after the grant or the cancellation. */
   @Nullable Scope queueScope;
 
+  /** Set instead of {@code queueScope} while it waits for the end of this pause. */
+  @Nullable Pause pause;
+
   /** If set, this holds a token of each scope from here up to, but without, {@code nextScope}. */
   @Nullable Scope innermostScope;
 

@@ -1,6 +1,5 @@
 package dev.surety.node.http;
 
-import io.netty.channel.ChannelFutureListener;
 import dev.surety.node.auth.Principal;
 import dev.surety.node.http.event.MediaTypes;
 import dev.surety.node.http.event.Refusals;
@@ -417,12 +416,13 @@ public final class Exchange {
     whenClosed(() -> api.authenticator().removeSession(terminate));
   }
 
-  /** Returns an action that removes {@code onClose} again, for a connection that is used further. */
-  public Runnable whenClosed(Runnable onClose) {
-    ChannelFuture closed = connection.getChannel().closeFuture();
-    ChannelFutureListener listener = _ -> onClose.run();
-    closed.addListener(listener);
-    return () -> closed.removeListener(listener);
+  /** See {@link HttpConnection#watchInputEnd}. */
+  public void watchInputEnd(Runnable listener) {
+    connection.watchInputEnd(listener);
+  }
+
+  public void whenClosed(Runnable onClose) {
+    connection.getChannel().closeFuture().addListener(ignored -> onClose.run());
   }
 
   public void finishRequest(int status) {

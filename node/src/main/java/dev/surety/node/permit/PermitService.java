@@ -2,6 +2,7 @@ package dev.surety.node.permit;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import dev.surety.node.ProcessLimits;
 import dev.surety.core.port.Clock;
 import dev.surety.core.port.Permit;
 import dev.surety.core.port.PermitRequest;
@@ -50,6 +51,7 @@ public final class PermitService implements AutoCloseable {
     thread.setRemoveOnCancelPolicy(true);
     var transport = new PeerTransport(network, election, thread, this::runLocked);
     node = new PermitNode(nodeId, ThreadLocalRandom.current().nextLong(), clock, transport);
+    node.setMaxScopeBytes(ProcessLimits.MEMORY.maxScopeBytes);
     transport.serveRequests(
         (senderId, request) -> callLocked(() -> node.handleRequest(senderId, request)));
   }

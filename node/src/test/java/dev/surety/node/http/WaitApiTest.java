@@ -280,6 +280,7 @@ class WaitApiTest extends NodeTestBase {
 
       assertThat(statuses.take()).isEqualTo("unavailable");
     }
+    TestNode.waitUntil("every wait has ended", () -> ProcessLimits.MEMORY.waits.getUsed() == 0);
   }
 
   private static String createEffect(String id, String provider) {

@@ -3,6 +3,7 @@ package dev.surety.node.partition;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.nio.file.Files;
 import dev.surety.core.memory.PartitionMemory;
 import dev.surety.core.apply.StateMachine;
 import dev.surety.core.leader.PartitionSettings;
@@ -70,8 +71,8 @@ class SnapshotLoadTest implements Replica.Observer {
     var memory = new PartitionMemory(256 << 20);
     memory.setReplicaCount(24);
     PartitionSettings settings = PartitionSettings.DEFAULT.withMemory(memory);
-    PartitionReplica first = createReplica(directory.resolve("first"), settings);
-    PartitionReplica second = createReplica(directory.resolve("second"), settings);
+    PartitionReplica first = createReplica(Files.createDirectory(directory.resolve("first")), settings);
+    PartitionReplica second = createReplica(Files.createDirectory(directory.resolve("second")), settings);
     first.openState();
     second.openState();
 

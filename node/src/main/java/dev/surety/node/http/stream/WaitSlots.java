@@ -1,5 +1,6 @@
 package dev.surety.node.http.stream;
 
+import java.util.function.Consumer;
 import dev.surety.protocol.ErrorCode;
 import dev.surety.core.query.Responses;
 import java.util.concurrent.ThreadLocalRandom;
@@ -35,6 +36,10 @@ final class WaitSlots {
   private static final int MAX_TIMEOUT_MS = 60_000;
   private static final int REQUEST_BYTES = 2048;
   private static final int OFFSET_BYTES = 24;
+  private static final PartitionResponse ABANDONED =
+      Responses.createError(
+          ErrorCode.ERROR_CODE_UNAVAILABLE,
+          "wait: ended because the client has closed its side of the connection");
   private static final PartitionResponse EVICTED =
       Responses.createError(
           ErrorCode.ERROR_CODE_OVERLOADED,
@@ -106,17 +111,16 @@ final class WaitSlots {
     CompletableFuture<PartitionResponse> response = sendWait(exchange, wait);
     var result = new CompletableFuture<PartitionResponse>();
     // The slot stays until the leader has answered, so that it also bounds the leader's memory.
-    Runnable cancel =
-        () -> {
-          if (!response.isDone() && result.complete(EVICTED)) {
+    Consumer<PartitionResponse> cancel =
+        reason -> {
+          if (!response.isDone() && result.complete(reason)) {
             var _ = sendWait(exchange, wait.setTimeoutMs(0));
           }
         };
-    slot.connection().allowEviction(cancel);
-    Runnable stopWatching = exchange.whenClosed(cancel);
+    slot.connection().allowEviction(() -> cancel.accept(EVICTED));
+    exchange.watchInputEnd(() -> cancel.accept(ABANDONED));
     response.whenCompleteAsync(
         (value, failure) -> {
-          stopWatching.run();
           slot.close();
           var _ = failure == null ? result.complete(value) : result.completeExceptionally(failure);
         },

@@ -62,6 +62,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
   private final Future<?> idleTimer;
   private ChannelFuture lastWrite;
   private @Nullable BodyListener bodyListener;
+  private @Nullable Runnable inputEndListener;
   private String responseHeaders = "";
   private int idleMinuteCount;
   private boolean requestEnded = true;
@@ -102,6 +103,17 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
   /** Must be called within {@link RequestHandler#handleRequest}. */
   public void readBody(BodyListener listener) {
     bodyListener = listener;
+  }
+
+  /**
+   * Runs {@code listener} if the client closes its output or the connection before the current
+   * response has ended. The two look the same until something is written.
+   */
+  public void watchInputEnd(Runnable listener) {
+    inputEndListener = listener;
+    if (inputEnded || !channel.isActive()) {
+      notifyInputEnd();
+    }
   }
 
   /** If the request's body is incomplete, closes after the response without waiting for it. */
@@ -207,6 +219,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event instanceof ChannelInputShutdownEvent) {
       inputEnded = true;
+      notifyInputEnd();
       scheduleInputCheck();
     }
   }
@@ -220,12 +233,21 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
   public void channelInactive(ChannelHandlerContext context) {
     idleTimer.cancel(false);
     interruptBody();
+    notifyInputEnd();
   }
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     LOG.debug("Connection failed", cause);
     abort();
+  }
+
+  private void notifyInputEnd() {
+    Runnable listener = inputEndListener;
+    inputEndListener = null;
+    if (listener != null) {
+      listener.run();
+    }
   }
 
   /** The check follows any task that decodes waiting bytes. */
