@@ -25,7 +25,6 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.yaml.snakeyaml.DumperOptions.FlowStyle;
 import org.yaml.snakeyaml.LoaderOptions;
-import org.yaml.snakeyaml.Yaml;
 import org.yaml.snakeyaml.error.MarkedYAMLException;
 import org.yaml.snakeyaml.error.YAMLException;
 import org.yaml.snakeyaml.nodes.MappingNode;
@@ -65,7 +64,7 @@ final class YamlMapping {
     options.setCodePointLimit(Limits.MAX_CONFIGURATION_BYTES);
     Node root;
     try {
-      root = new Yaml(options).compose(reader);
+      root = new CompactComposer(reader, options).getSingleNode();
     } catch (MarkedYAMLException e) {
       // The exception's own message quotes the line, which could hold a pasted secret.
       String problem =

@@ -11,6 +11,10 @@ public final class PartitionMemory {
 
   public final ResourceBudget calls;
   public final ResourceBudget commands;
+
+  /** The changes of the configuration that leaders commit. It admits one above its limit. */
+  public final ResourceBudget configurations = new ResourceBudget(256 << 10);
+
   public final ResourceBudget deliveries;
   public final ResourceBudget extraLanes;
   public final ResourceBudget replayedEntries;

@@ -1,5 +1,6 @@
 package dev.surety.core.partition;
 
+import dev.surety.protocol.ResourceBudget;
 import com.google.protobuf.ByteString;
 import dev.surety.core.apply.ConfigurationApplier;
 import dev.surety.core.apply.StateMachine;
@@ -45,6 +46,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Partition {
   private static final long CLOCK_POLL_INTERVAL_NS = 20_000_000;
+  private static final long CONFIGURE_RETRY_INTERVAL_NS = 20_000_000;
 
   private final int index;
   private final PartitionPorts ports;
@@ -63,6 +65,8 @@ public final class Partition {
   private long workerChangeMs;
   private ClusterConfiguration offeredConfiguration = ClusterConfiguration.getDefaultInstance();
   private boolean configuring;
+  private boolean hasLargeChange;
+  private long nextConfigureNs = Long.MIN_VALUE;
   private long nextFlushNs;
   private long receivedIndexAtFlush;
 
@@ -341,27 +345,62 @@ public final class Partition {
       return nowNs + CLOCK_POLL_INTERVAL_NS; // No entry can be dated yet.
     }
     if (!configuring && machine.isNewer(offeredConfiguration)) {
-      configuring = true;
-      current
-          .context
-          .batcher()
-          .submit(
-              Command.newBuilder()
-                  .setConfigure(
-                      ConfigurationApplier.encodeConfiguration(
-                          getConfiguration(),
-                          ConfigurationApplier.selectErasures(
-                              getConfiguration(), offeredConfiguration, index))),
-              result -> configuring = false);
+      proposeConfiguration(current.context, nowNs);
     }
     CommandBatcher batcher = current.context.batcher();
-    long dueNs = nextFlushNs;
+    long dueNs = nowNs < nextConfigureNs ? Math.min(nextFlushNs, nextConfigureNs) : nextFlushNs;
     if (isConfigured()) {
       dueNs = Math.min(dueNs, current.runPending());
     } else {
       batcher.proposeBatches();
     }
     return Math.min(dueNs, batcher.getNextProposalNs(nowNs));
+  }
+
+  /** A node's leaders commit a large change one at a time, since each holds and stores all of it. */
+  private void proposeConfiguration(LeaderContext context, long nowNs) {
+    ResourceBudget budget = settings.memory().configurations;
+    if (nowNs < nextConfigureNs) {
+      return;
+    }
+    if (hasLargeChange && budget.isExhausted()) {
+      nextConfigureNs = nowNs + CONFIGURE_RETRY_INTERVAL_NS;
+      return;
+    }
+    ClusterConfiguration encoded =
+        ConfigurationApplier.encodeConfiguration(
+            getConfiguration(),
+            ConfigurationApplier.selectErasures(getConfiguration(), offeredConfiguration, index));
+    hasLargeChange = encoded.getSerializedSize() >= budget.getLimit();
+    if (hasLargeChange && !context.reservation().tryReserve(budget, encoded.getSerializedSize())) {
+      nextConfigureNs = nowNs + CONFIGURE_RETRY_INTERVAL_NS;
+      return;
+    }
+    configuring = true;
+    context
+        .batcher()
+        .submit(
+            Command.newBuilder().setConfigure(encoded),
+            result -> {
+              configuring = false;
+              if (hasLargeChange) {
+                hasLargeChange = false;
+                releaseWhenWritten(context, budget);
+              }
+            });
+  }
+
+  private void releaseWhenWritten(LeaderContext context, ResourceBudget budget) {
+    context.scheduleAfter(
+        ResourceBudget.RETRY_INTERVAL_MS,
+        () -> {
+          machine.releaseWrittenChanges();
+          if (machine.hasWriteBacklog()) {
+            releaseWhenWritten(context, budget);
+          } else {
+            context.reservation().releaseAll(budget);
+          }
+        });
   }
 
   private static DeferredEntries createDeferredEntries(

@@ -1,5 +1,7 @@
 package dev.surety.node.cluster;
 
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
 import dev.surety.core.metadata.DeclarationGate;
 import dev.surety.core.metadata.Groups;
 import dev.surety.core.metadata.MetadataRules;
@@ -27,6 +29,8 @@ import org.jspecify.annotations.Nullable;
 /** Sends commands to the metadata group's leader, and serves them while this node is it. */
 public final class MetadataClient implements MetadataService {
   private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(3);
+  private static final int COMMAND_BYTES_PER_SECOND = 256 << 10;
+  private static final int MAX_QUEUED_COMMAND_COUNT = 1000;
   private static final long RETRY_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
   private static final Executor AFTER_RETRY_DELAY =
       CompletableFuture.delayedExecutor(25, TimeUnit.MILLISECONDS);
@@ -36,6 +40,17 @@ public final class MetadataClient implements MetadataService {
   private final MetadataCopy copy;
   private final ReplicaSet replicas;
   private final int startRecoveryCount;
+
+  /** Proposes the received commands in their order. Its thread ends when it is idle. */
+  private final Executor commandThread =
+      new ThreadPoolExecutor(
+          0,
+          1,
+          1,
+          TimeUnit.SECONDS,
+          new ArrayBlockingQueue<>(MAX_QUEUED_COMMAND_COUNT),
+          Thread.ofPlatform().name("metadata-commands").daemon().factory());
+
   private volatile boolean hasSeenPartitionLeader;
 
   public MetadataClient(
@@ -178,17 +193,24 @@ public final class MetadataClient implements MetadataService {
     if (leaderId == null) {
       return CompletableFuture.completedFuture(MetadataReplica.NOT_LEADER);
     }
+    // A repetition would only queue behind the large command that the leader is still applying.
+    Duration timeout = REPLY_TIMEOUT.plusSeconds(command.length / COMMAND_BYTES_PER_SECOND);
     return network
-        .sendRequest(leaderId, PeerServices.SUBMIT_METADATA_COMMAND, command, REPLY_TIMEOUT)
-        .thenApply(reply -> Messages.parseMessage(MetadataResponse.parser(), reply))
+        .sendRequest(leaderId, PeerServices.SUBMIT_METADATA_COMMAND, command, timeout)
+        .thenApplyAsync(reply -> Messages.parseMessage(MetadataResponse.parser(), reply))
         .exceptionally(_ -> MetadataReplica.NOT_LEADER);
   }
 
+  /** Is called on the thread that carries every heartbeat, and a command can take seconds. */
   private CompletableFuture<byte[]> serveCommand(String senderId, byte[] bytes) {
+    return CompletableFuture.completedFuture(bytes).thenComposeAsync(this::runCommand, commandThread);
+  }
+
+  private CompletableFuture<byte[]> runCommand(byte[] bytes) {
     MetadataCommand command = Messages.parseMessage(MetadataCommand.parser(), bytes);
     long baseVersion = command.getDeltaBaseVersion();
     return proposeCommand(command.toBuilder().clearDeltaBaseVersion().build())
-        .thenApply(response -> encodeResponse(response, baseVersion).toByteArray());
+        .thenApplyAsync(response -> encodeResponse(response, baseVersion).toByteArray());
   }
 
   private MetadataResponse encodeResponse(MetadataResponse response, long baseVersion) {

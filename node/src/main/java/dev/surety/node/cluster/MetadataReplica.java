@@ -1,5 +1,8 @@
 package dev.surety.node.cluster;
 
+import java.util.function.Supplier;
+import java.util.concurrent.Future;
+import java.util.Objects;
 import dev.surety.core.metadata.DeclarationGate;
 import dev.surety.core.metadata.MetadataRules;
 import dev.surety.core.metadata.MetadataTables;
@@ -35,6 +38,8 @@ public final class MetadataReplica implements Replica {
       MetadataRules.createError(
           ErrorCode.ERROR_CODE_NOT_LEADER, "This node does not lead the metadata group");
 
+  static final int LARGE_COMMAND_BYTES = 64 << 10;
+
   private static final String SNAPSHOT_FILE = "metadata";
   private static final int MAX_PROPOSAL_COUNT = 1000;
 
@@ -48,6 +53,9 @@ public final class MetadataReplica implements Replica {
   private @Nullable ReplicatedLog log;
   private long appliedIndex;
   private long leadingTerm;
+
+  /** The last entry that is applied on another thread. No other is delivered meanwhile. */
+  private volatile CompletableFuture<Void> pendingApply = CompletableFuture.completedFuture(null);
 
   /** Orders the proposals. The log's callbacks never take it. */
   private final Object proposalLock = new Object();
@@ -108,7 +116,7 @@ public final class MetadataReplica implements Replica {
   private CompletableFuture<MetadataResponse> proposeInTerm(long term, MetadataCommand command) {
     var proposal = new Proposal(new CompletableFuture<>());
     ReplicatedLog current;
-    MetadataCommand stamped;
+    ClusterMetadata base;
     synchronized (this) {
       current = log;
       if (current == null || term == 0 || term != leadingTerm) {
@@ -119,21 +127,28 @@ public final class MetadataReplica implements Replica {
             MetadataRules.createError(
                 ErrorCode.ERROR_CODE_OVERLOADED, "Too many metadata commands are in flight"));
       }
-      MetadataCommand.Builder completed = command.toBuilder();
-      RecoveryProposals.completeCommand(
-          completed, proposedState, copy.getNewest(), DiskIdentity::drawId, clock.getWallMs());
-      completed.setFeatureVersion(MetadataRules.selectFeatureVersion(proposedState, command));
-      DeclarationGate.limitCreation(completed);
-      stamped = completed.build();
-      MetadataResponse preview;
-      try {
-        preview = MetadataRules.applyCommand(proposedState, stamped);
-      } catch (NewerFeatureException e) {
-        return CompletableFuture.completedFuture(
-            MetadataRules.createError(
-                ErrorCode.ERROR_CODE_CONFLICT, String.valueOf(e.getMessage())));
+      base = proposedState;
+    }
+    // A whole file takes seconds, during which the log and the node's status need the monitor.
+    MetadataCommand.Builder completed = command.toBuilder();
+    RecoveryProposals.completeCommand(
+        completed, base, copy.getNewest(), DiskIdentity::drawId, clock.getWallMs());
+    completed.setFeatureVersion(MetadataRules.selectFeatureVersion(base, command));
+    DeclarationGate.limitCreation(completed);
+    MetadataCommand stamped = completed.build();
+    MetadataResponse preview;
+    try {
+      preview = MetadataRules.applyCommand(base, stamped);
+    } catch (NewerFeatureException e) {
+      return CompletableFuture.completedFuture(
+          MetadataRules.createError(
+              ErrorCode.ERROR_CODE_CONFLICT, String.valueOf(e.getMessage())));
+    }
+    synchronized (this) {
+      if (term != leadingTerm) {
+        return CompletableFuture.completedFuture(NOT_LEADER);
       }
-      proposedState = preview.hasMetadata() ? preview.getMetadata() : proposedState;
+      proposedState = preview.hasMetadata() ? preview.getMetadata() : base;
       proposals.add(proposal);
     }
     current.propose(term, stamped.toByteArray(), proposal);
@@ -165,6 +180,7 @@ public final class MetadataReplica implements Replica {
 
   @Override
   public void closeState() {
+    awaitApply();
     onLeaderStop();
   }
 
@@ -172,17 +188,49 @@ public final class MetadataReplica implements Replica {
   public void removeState(boolean corrupt) {}
 
   @Override
+  public boolean canAcceptEntries() {
+    return pendingApply.state() == Future.State.SUCCESS;
+  }
+
+  /** A file is merged with every account, which must not delay this thread's heartbeats. */
+  @Override
   public void onCommitted(long index, ByteBuffer data, @Nullable Object attachment) {
-    MetadataCommand command = Messages.parseMessage(MetadataCommand.parser(), data);
-    MetadataResponse response;
-    synchronized (this) {
-      response = MetadataRules.applyCommand(state, command);
-      setState(response.hasMetadata() ? response.getMetadata() : state, index);
-      proposals.removeIf(proposal -> proposal.equals(attachment));
+    Supplier<MetadataCommand> parser = () -> Messages.parseMessage(MetadataCommand.parser(), data);
+    MetadataCommand command = data.remaining() < LARGE_COMMAND_BYTES ? parser.get() : null;
+    if (command != null && !command.hasApplyConfigurationFile()) {
+      applyCommand(index, command, attachment);
+      return;
     }
+    pendingApply =
+        CompletableFuture.runAsync(
+                () -> applyCommand(index, command == null ? parser.get() : command, attachment),
+                task -> Thread.ofPlatform().name("metadata-apply").daemon().start(task))
+            .whenComplete(
+                (_, failure) -> {
+                  if (failure != null) {
+                    onFailure(Objects.requireNonNullElse(failure.getCause(), failure));
+                  }
+                });
+  }
+
+  private void applyCommand(long index, MetadataCommand command, @Nullable Object attachment) {
+    ClusterMetadata base = getState();
+    MetadataResponse response = MetadataRules.applyCommand(base, command);
+    setState(response.hasMetadata() ? response.getMetadata() : base, index);
     if (attachment instanceof Proposal proposal) {
+      synchronized (this) {
+        proposals.remove(proposal);
+      }
       proposal.result().complete(response);
     }
+  }
+
+  private synchronized ClusterMetadata getState() {
+    return state;
+  }
+
+  private void awaitApply() {
+    pendingApply.exceptionally(_ -> null).join();
   }
 
   @Override
@@ -209,12 +257,12 @@ public final class MetadataReplica implements Replica {
 
   @Override
   public CompletableFuture<Long> saveSnapshot(Path directory, long deliveredIndex) {
-    MetadataResponse snapshot;
-    synchronized (this) {
-      snapshot = MetadataResponse.newBuilder().setMetadata(state).build();
-    }
-    return CompletableFuture.supplyAsync(
-        () -> {
+    // The next delivery waits for this too, so the snapshot has exactly the delivered entries.
+    var captured = new CompletableFuture<ClusterMetadata>();
+    pendingApply = pendingApply.thenRun(() -> captured.complete(getState()));
+    return pendingApply.thenApplyAsync(
+        _ -> {
+          MetadataResponse snapshot = MetadataResponse.newBuilder().setMetadata(captured.join()).build();
           try {
             Files.createDirectories(directory);
             StorageFiles.writeMessage(directory.resolve(SNAPSHOT_FILE), snapshot);
@@ -229,6 +277,7 @@ public final class MetadataReplica implements Replica {
   @Override
   public void loadSnapshot(Path directory, long index) throws IOException {
     try {
+      awaitApply();
       setState(readSnapshot(directory), index);
     } catch (IOException | RuntimeException e) {
       onFailure(e);
@@ -246,10 +295,14 @@ public final class MetadataReplica implements Replica {
     observer.onReplicaFailure(cause);
   }
 
-  private synchronized void setState(ClusterMetadata next, long index) {
+  private void setState(ClusterMetadata next, long index) {
     MetadataRules.requireSupported(next);
-    state = MetadataTables.internTables(next);
-    appliedIndex = index;
-    copy.offerMetadata(state);
+    ClusterMetadata interned = MetadataTables.internTables(next);
+    var _ = interned.getSerializedSize(); // Is remembered, so getStatus need not compute it.
+    synchronized (this) {
+      state = interned;
+      appliedIndex = index;
+    }
+    copy.offerMetadata(interned);
   }
 }
