@@ -20,10 +20,17 @@ import org.yaml.snakeyaml.resolver.Resolver;
 final class CompactComposer extends Composer {
   private static final int[] NO_TEXT = {};
 
+  /** An account is one mapping. A file is merged on several parsed copies of all accounts. */
+  private static final int HEAP_BYTES_PER_MAPPING = 4096;
+
+  private final long maxHeapBytes;
   private Mark lineMark = new Mark("", 0, 0, 0, NO_TEXT, 0);
 
-  CompactComposer(Reader reader, LoaderOptions options) {
+  private long mappingCount;
+
+  CompactComposer(Reader reader, LoaderOptions options, long maxHeapBytes) {
     super(new ParserImpl(new StreamReader(reader), options), new Resolver(), options);
+    this.maxHeapBytes = maxHeapBytes;
   }
 
   @Override
@@ -35,6 +42,12 @@ final class CompactComposer extends Composer {
 
   @Override
   protected Node composeMappingNode(String anchor) {
+    if (++mappingCount > maxHeapBytes / HEAP_BYTES_PER_MAPPING) {
+      throw new ConfigurationException(
+          ("accounts: the limit is about %d while a node has a heap of %d MiB. Give every node 4 KiB"
+                  + " of heap for each account, or use a resolver")
+              .formatted(maxHeapBytes / HEAP_BYTES_PER_MAPPING, maxHeapBytes >> 20));
+    }
     var node = (MappingNode) super.composeMappingNode(anchor);
     Mark mark = getLineMark(node);
     return new MappingNode(

@@ -85,7 +85,7 @@ public final class ProviderConfiguration {
   /** Returns the providers of {@code file} in its order, with defaults filled in and version 0. */
   public static ConfigurationFile read(Path file, ConnectorRegistry registry) {
     try (InputStream input = Files.newInputStream(file)) {
-      return parseProviders(new UnicodeReader(input), registry);
+      return parseProviders(YamlMapping.parseDocument(new UnicodeReader(input)), registry);
     } catch (NoSuchFileException e) {
       throw new ConfigurationException(file + ": no such file");
     } catch (IOException e) {
@@ -104,7 +104,14 @@ public final class ProviderConfiguration {
 
   /** Like {@link #read}, for the text of a file. */
   public static List<ProviderDefinition> parse(String yaml, ConnectorRegistry registry) {
-    return parseProviders(new StringReader(yaml), registry).providers();
+    return parse(yaml, registry, Long.MAX_VALUE);
+  }
+
+  /** Also refuses more accounts than a node with {@code maxHeapBytes} can apply. */
+  public static List<ProviderDefinition> parse(
+      String yaml, ConnectorRegistry registry, long maxHeapBytes) {
+    return parseProviders(YamlMapping.parseDocument(new StringReader(yaml), maxHeapBytes), registry)
+        .providers();
   }
 
   /** Parses the value of one entry of {@code provider}'s accounts. */
@@ -137,8 +144,7 @@ public final class ProviderConfiguration {
     return definition.build();
   }
 
-  private static ConfigurationFile parseProviders(Reader reader, ConnectorRegistry registry) {
-    YamlMapping document = YamlMapping.parseDocument(reader);
+  private static ConfigurationFile parseProviders(YamlMapping document, ConnectorRegistry registry) {
     document.rejectUnknownKeys(List.of("providers"));
     if (document.getKeys().isEmpty()) {
       throw document.createError("providers", "is required; write \"providers: {}\" for none");

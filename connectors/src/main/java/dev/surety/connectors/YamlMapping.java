@@ -60,11 +60,16 @@ final class YamlMapping {
   }
 
   static YamlMapping parseDocument(Reader reader) {
+    return parseDocument(reader, Long.MAX_VALUE);
+  }
+
+  /** Refuses a document that a node with {@code maxHeapBytes} could not apply. */
+  static YamlMapping parseDocument(Reader reader, long maxHeapBytes) {
     var options = new LoaderOptions();
     options.setCodePointLimit(Limits.MAX_CONFIGURATION_BYTES);
     Node root;
     try {
-      root = new CompactComposer(reader, options).getSingleNode();
+      root = new CompactComposer(reader, options, maxHeapBytes).getSingleNode();
     } catch (MarkedYAMLException e) {
       // The exception's own message quotes the line, which could hold a pasted secret.
       String problem =

@@ -275,6 +275,22 @@ class ProviderConfigurationTest {
         .hasMessageContaining("another document");
   }
 
+  @Test
+  void refusesMoreAccountsThanTheHeapCanApply() {
+    var yaml =
+        new StringBuilder(
+            "providers:\n  p:\n    connector: http\n    url: http://localhost/\n    success: protocol\n"
+                + "    contract: {key_retention: 24h}\n    accounts:\n");
+    for (int index = 0; index < 1000; index++) {
+      yaml.append("      a%d: {token: \"env:T\"}\n".formatted(index));
+    }
+    ConnectorRegistry connectors = ConnectorRegistry.load(List.of());
+
+    assertThat(ProviderConfiguration.parse(yaml.toString(), connectors, 4 << 20)).hasSize(1);
+    assertThatThrownBy(() -> ProviderConfiguration.parse(yaml.toString(), connectors, 2 << 20))
+        .hasMessageContaining("the limit is about 512 while a node has a heap of 2 MiB");
+  }
+
   private static ProviderDefinition parse(String yaml) {
     return ProviderConfiguration.parse(yaml, REGISTRY).getFirst();
   }

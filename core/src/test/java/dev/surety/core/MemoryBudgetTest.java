@@ -2,6 +2,9 @@ package dev.surety.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.surety.protocol.AccountDefinition;
+import java.util.HashMap;
+import java.util.Map;
 import com.google.protobuf.ByteString;
 import dev.surety.core.leader.PartitionSettings;
 import dev.surety.core.memory.PartitionMemory;
@@ -129,5 +132,27 @@ class MemoryBudgetTest {
     socket.close();
     fixture.advanceTime(Duration.ofMillis(ResourceBudget.RETRY_INTERVAL_MS));
     assertThat(fixture.deliveries).isNotEmpty();
+  }
+
+  @Test
+  void leadersOfOneNodeCommitALargeConfigurationOneAtATime() {
+    var other =
+        new PartitionFixture(
+            PartitionFixture.KEYS_ONLY, PartitionSettings.DEFAULT.withMemory(memory));
+    Map<String, AccountDefinition> accounts = new HashMap<>();
+    for (int index = 0; index < 10_000; index++) {
+      accounts.put("a" + index, AccountDefinition.newBuilder().putSettings("token", "env:TOKEN").build());
+    }
+    fixture.commitsStalled = true;
+    fixture.changeProvider(provider -> provider.putAllAccounts(accounts));
+
+    other.changeProvider(provider -> provider.putAllAccounts(accounts));
+    other.advanceTime(Duration.ofSeconds(1));
+    assertThat(other.partition.getConfiguration().getVersion()).isOne();
+
+    fixture.resumeCommits();
+    fixture.advanceTime(Duration.ofSeconds(1));
+    other.advanceTime(Duration.ofSeconds(1));
+    assertThat(other.partition.getConfiguration().getVersion()).isEqualTo(2);
   }
 }

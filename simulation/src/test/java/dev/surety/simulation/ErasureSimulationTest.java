@@ -6,6 +6,8 @@ import static dev.surety.simulation.cluster.SeedRanges.FIRST_ERASURE_SEED;
 import static dev.surety.simulation.cluster.SeedRanges.FIRST_RERUN_SEED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.HashSet;
+import java.util.Set;
 import dev.surety.simulation.cluster.SimulatedCluster;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -16,18 +18,28 @@ class ErasureSimulationTest {
     0, FIRST_ARCHIVE_SEED, FIRST_BILLING_SEED, FIRST_BILLING_SEED + 1000, FIRST_RERUN_SEED
   };
 
+  private static final int BATCH_SEED_COUNT = 40;
+  private static final int MAX_SEED_COUNT = 400;
+  private static final List<String> REQUIRED_CASES =
+      List.of("erasure/forced", "erasure/unforced", "erasure/restored", "erasure/repeated");
+
+  /** Only one seed in 60 repeats an erasure, and any change of a schedule changes which. */
   @Test
   void keepsEveryPromiseWhileErasingStreams() {
-    List<SimulatedCluster.Result> results =
-        IntStream.range(0, 40)
-            .parallel()
-            .mapToObj(
-                index ->
-                    SimulatedCluster.runSeed(
-                        FIRST_ERASURE_SEED + RANGES[index % RANGES.length] + index / RANGES.length))
-            .toList();
+    Set<String> cases = new HashSet<>();
+    for (int start = 0;
+        start < MAX_SEED_COUNT && !cases.containsAll(REQUIRED_CASES);
+        start += BATCH_SEED_COUNT) {
+      IntStream.range(start, start + BATCH_SEED_COUNT)
+          .parallel()
+          .mapToObj(
+              index ->
+                  SimulatedCluster.runSeed(
+                      FIRST_ERASURE_SEED + RANGES[index % RANGES.length] + index / RANGES.length))
+          .toList()
+          .forEach(result -> cases.addAll(result.counts().keySet()));
+    }
 
-    assertThat(results.stream().flatMap(result -> result.counts().keySet().stream()).distinct())
-        .contains("erasure/forced", "erasure/unforced", "erasure/restored", "erasure/repeated");
+    assertThat(cases).containsAll(REQUIRED_CASES);
   }
 }

@@ -1,5 +1,6 @@
 package dev.surety.node.cluster;
 
+import dev.surety.node.ProcessLimits;
 import dev.surety.core.metadata.Groups;
 import dev.surety.core.metadata.RecoveryHistory;
 import dev.surety.core.metadata.RestoreRules;
@@ -80,6 +81,7 @@ public final class NodeHealth implements StatusService {
             .setMember(options.member())
             .setInitialReplicaCount(options.replicaCount())
             .addAllUnlistedMemberIds(new MemberFile(options).readIds())
+            .setMaxHeapBytes(ProcessLimits.HEAP_BYTES)
             .setReachable(true)
             .setBootId(bootId)
             .setStartedAtMs(System.currentTimeMillis());

@@ -3,6 +3,7 @@ package dev.surety.node.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.surety.protocol.ApplyConfigurationFile;
 import dev.surety.node.Replica;
 import dev.surety.node.server.SystemClock;
 import dev.surety.node.storage.StorageFiles;
@@ -132,6 +133,24 @@ class MetadataReplicaTest implements Replica.Observer {
     assertThat(replica.getStatus().getAppliedIndex()).isEqualTo(commitIndex);
     assertThat(failures).hasSize(2).hasOnlyElementsOfType(NewerFeatureException.class);
     failures.clear();
+  }
+
+  @Test
+  void appliesAFileOnAnotherThreadThanTheLogs() {
+    var file = ApplyConfigurationFile.newBuilder();
+    file.addProvidersBuilder().setName("p");
+    CompletableFuture<Thread> applyingThread =
+        replica
+            .proposeCommand(MetadataCommand.newBuilder().setApplyConfigurationFile(file).build())
+            .thenApply(_ -> Thread.currentThread());
+
+    commitEntries();
+
+    while (!replica.canAcceptEntries()) {
+      Thread.onSpinWait();
+    }
+    assertThat(applyingThread.getNow(null)).isNotNull().isNotSameAs(Thread.currentThread());
+    assertThat(copy.getNewest().getConfiguration().getProvidersCount()).isOne();
   }
 
   @Override

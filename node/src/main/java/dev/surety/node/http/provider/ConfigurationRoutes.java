@@ -2,6 +2,11 @@ package dev.surety.node.http.provider;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.surety.node.http.ApiException;
+import dev.surety.node.ProcessLimits;
+import dev.surety.protocol.NodeStatus;
+import dev.surety.protocol.ResourceBudget;
+import dev.surety.protocol.BudgetReservation;
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.surety.connectors.ConnectorRegistry;
 import dev.surety.connectors.ProviderConfiguration;
@@ -32,6 +37,11 @@ import org.jspecify.annotations.Nullable;
 public final class ConfigurationRoutes {
   /** A null value is absent. The empty key stands for the whole provider. */
   private record Change(String provider, String key, @Nullable Object from, @Nullable Object to) {}
+
+  private static final int MIN_BUDGETED_BYTES = 256 << 10;
+
+  /** Admits one large body at a time. */
+  private final ResourceBudget bodyBudget = new ResourceBudget(MIN_BUDGETED_BYTES);
 
   private final ApiContext api;
   private final ConnectorRegistry registry;
@@ -70,15 +80,11 @@ public final class ConfigurationRoutes {
               ProviderRoutes.createCommand(exchange)
                   .setDeadlineMs(exchange.getDeadlineMs())
                   .build();
-          CompletableFuture<List<ProviderDefinition>> providers =
-              CompletableFuture.supplyAsync(
-                  () ->
-                      ProviderRoutes.parseYaml(
-                          body, yaml -> ProviderConfiguration.parse(yaml, registry)),
-                  Exchange.BACKGROUND);
+          BudgetReservation reservation = reserveMemory(body.length);
+          CompletableFuture<List<ProviderDefinition>> providers = parseProviders(body);
           if (isDryRun) {
             exchange.sendJson(
-                providers.thenCompose(parsed -> previewChanges(parsed, template)),
+                providers.thenCompose(parsed -> previewChanges(parsed, template)).whenComplete((_, _) -> reservation.close()),
                 (json, changes) ->
                     Json.writeObjects(json, "changes", changes, ConfigurationRoutes::writeChange));
             return;
@@ -87,7 +93,7 @@ public final class ConfigurationRoutes {
               api.auditChange(
                       exchange,
                       providers.thenCompose(
-                          parsed -> updater.replaceProviders(parsed, registry, template)))
+                          parsed -> updater.replaceProviders(parsed, registry, template)).whenComplete((_, _) -> reservation.close()))
                   .thenCompose(metadata -> ConfigurationBarrier.awaitPartitions(api, metadata)),
               (json, metadata) ->
                   Json.writeObjects(
@@ -96,6 +102,33 @@ public final class ConfigurationRoutes {
                       metadata.getConfiguration().getProvidersList(),
                       ProviderJson::writeDefinition));
         });
+  }
+
+  /** A client repeats a request that times out, and the first one may still be running. */
+  private BudgetReservation reserveMemory(int bodyBytes) {
+    var reservation = new BudgetReservation("configuration");
+    if (bodyBytes >= MIN_BUDGETED_BYTES && !reservation.tryReserve(bodyBudget, bodyBytes)) {
+      throw new ApiException(429, "body: this node is still applying another large configuration");
+    }
+    return reservation;
+  }
+
+  /** Every node has to hold the result, so the smallest heap counts. */
+  private CompletableFuture<List<ProviderDefinition>> parseProviders(byte[] body) {
+    return api.backend()
+        .status()
+        .collectStatuses()
+        .thenApplyAsync(
+            statuses -> {
+              long maxHeapBytes =
+                  statuses.stream()
+                      .mapToLong(NodeStatus::getMaxHeapBytes)
+                      .filter(byteCount -> byteCount > 0)
+                      .reduce(ProcessLimits.HEAP_BYTES, Math::min);
+              return ProviderRoutes.parseYaml(
+                  body, yaml -> ProviderConfiguration.parse(yaml, registry, maxHeapBytes));
+            },
+            Exchange.BACKGROUND);
   }
 
   private CompletableFuture<List<Change>> previewChanges(
