@@ -42,6 +42,9 @@ public final class NodeMemory {
   public final ResourceBudget largeReplies;
   public final ResourceBudget lanes;
 
+  /** Admits one change of the configuration above its limit, which a leader then commits. */
+  public final ResourceBudget configurations;
+
   /** Large entries that replicas replay, until their changes are written. Outside the pools. */
   public final ResourceBudget replayedEntries;
 
@@ -70,6 +73,7 @@ public final class NodeMemory {
 
   public NodeMemory(long heapBytes) {
     tokenCacheBytes = heapBytes / 64;
+    configurations = new ResourceBudget(heapBytes / 1024);
     maxScopeBytes = heapBytes / 4;
     replayedEntries = new ResourceBudget(heapBytes / 32);
     long poolBytes = MemoryPool.CONNECTIONS.getBytes(heapBytes);

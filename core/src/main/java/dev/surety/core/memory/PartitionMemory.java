@@ -11,10 +11,7 @@ public final class PartitionMemory {
 
   public final ResourceBudget calls;
   public final ResourceBudget commands;
-
-  /** The changes of the configuration that leaders commit. It admits one above its limit. */
-  public final ResourceBudget configurations = new ResourceBudget(256 << 10);
-
+  public final ResourceBudget configurations;
   public final ResourceBudget deliveries;
   public final ResourceBudget extraLanes;
   public final ResourceBudget replayedEntries;
@@ -32,6 +29,7 @@ public final class PartitionMemory {
     totalBufferBytes = node.writeBufferBytes;
     calls = node.calls;
     commands = node.commands;
+    configurations = node.configurations;
     deliveries = node.deliveries;
     extraLanes = node.lanes;
     replayedEntries = node.replayedEntries;

@@ -365,6 +365,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private ChannelFuture endResponse(ChannelFuture written) {
     responseEnded = true;
+    inputEndListener = null;
     continueConnection();
     return written;
   }
