@@ -299,6 +299,11 @@ final class PartitionFixture
     runUntilIdle();
   }
 
+  /** Advances the clock without running anything, as a pause of the process does. */
+  void skipTime(Duration duration) {
+    nowNs += duration.toNanos();
+  }
+
   /** Sets how far the bounds of the partition's time are from {@link #getWallMs}. */
   void setWallOffsets(long earliestOffsetMs, long latestOffsetMs) {
     wallOffsets = new TimeRange(earliestOffsetMs, latestOffsetMs);

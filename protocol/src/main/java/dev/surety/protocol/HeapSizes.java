@@ -9,6 +9,11 @@ public final class HeapSizes {
 
   private HeapSizes() {}
 
+  public static long estimateBytes(Delivery delivery) {
+    return delivery.getSerializedSize()
+        + (long) ITEM_BYTES * (delivery.getStateCount() + delivery.getEventsCount());
+  }
+
   public static long estimateBytes(DeliveryResult result) {
     return result.getSerializedSize()
         + ITEM_BYTES * (result.getStateChangesCount() + countItems(result.getOutputsList()));

@@ -49,6 +49,8 @@ public enum Rule {
   DECLARED_STATE_CHANGES(3),
   /** A rebuild that drops keys or fields under an unchanged state version parks other builds. */
   DROPPED_FIELDS(4),
+  /** A checkpoint with many inline entries keeps them encoded. */
+  ENCODED_INLINE_STATE(4),
   /** A failure has an id and a reason, and a decision about a rebuild must name the id. */
   FAILURE_IDS(3),
   /** The timers of an imported event are set, or else listed as discarded. */

@@ -1,5 +1,6 @@
 package dev.surety.core.checkpoint;
 
+import dev.surety.core.state.InlineStates;
 import dev.surety.core.processor.StateRebuilds;
 import dev.surety.core.processor.TrimmedHistory;
 import dev.surety.core.replay.StateWriters;
@@ -52,6 +53,7 @@ public final class ResetApplier {
           .setKeyScanEndOffset(
               CheckpointPhases.isScanningKeys(checkpoint) ? checkpoint.getPendingEnd() : 0)
           .clearInlineState()
+          .clearEncodedInlineState()
           .clearSpilledEntryCount()
           .clearStateBytes()
           .clearFailure()
@@ -92,7 +94,7 @@ public final class ResetApplier {
   private static List<StateEntry> listRemovedEntries(
       StreamWriter stream, Checkpoint checkpoint, ResetState command) {
     return Stream.concat(
-            command.hasPartialBytes() ? Stream.empty() : checkpoint.getInlineStateList().stream(),
+            command.hasPartialBytes() ? Stream.empty() : InlineStates.listEntries(checkpoint).stream(),
             command.getSpilledKeysList().stream()
                 .flatMap(
                     name ->

@@ -120,7 +120,7 @@ final class DeliveryTracker {
       delivery.returnCredit();
       Host host = delivery.host.leaveState(State.DELIVERED);
       if (delivery.slot.draining) {
-        hosts.restoreHost(host); // The worker was told to stop, so no event is suspected.
+        hosts.restoreHostAfter(host, 0); // The worker was told to stop, so no event is suspected.
         continue;
       }
       if (delivery.level != SuspectRange.Level.NONE) {

@@ -1,5 +1,7 @@
 package dev.surety.core.dispatch;
 
+import dev.surety.protocol.StreamHead;
+import dev.surety.core.leader.WorkBudget;
 import dev.surety.core.dispatch.Host.State;
 import dev.surety.core.leader.LeaderContext;
 import dev.surety.core.state.PartitionState;
@@ -31,15 +33,22 @@ final class HostScheduler {
     if (!hadLoad && queue.findNextHost() == null) {
       return false;
     }
+    var budget = new DispatchBudget(context);
+    if (budget.isExhausted()) {
+      return true;
+    }
     // The load goes first, because the ready hosts may use up the credit.
-    boolean unfinished = continueLoading(queue);
-    unfinished |= dispatchReadyHosts(queue) || (!hadLoad && !queue.loadingHosts.isEmpty());
+    boolean hasReadPage = continueLoading(queue);
+    boolean unfinished =
+        dispatchReadyHosts(queue, budget) || (!hadLoad && !queue.loadingHosts.isEmpty());
     queue.workers.slots.forEach(WorkerSlot::sendDeliveries);
+    budget.releaseUnsentBytes();
+    budget.addCost(hasReadPage ? WorkBudget.MAX_COST : 0);
     Host loading = queue.loadingHosts.peekFirst();
     if (loading == null || loading.stateLoad == null) {
       loadPermits.releasePermit(queue);
     }
-    return unfinished;
+    return unfinished || hasReadPage;
   }
 
   /** Reads one page for the first loading host. Returns whether it made progress. */
@@ -69,14 +78,17 @@ final class HostScheduler {
     return true;
   }
 
-  private boolean dispatchReadyHosts(ProcessorQueue queue) {
-    long recordCount = 0;
+  private boolean dispatchReadyHosts(ProcessorQueue queue, DispatchBudget budget) {
     WorkerSlot slot = null;
     // A result returns its credit before its commit is applied, so the log needs its own bound.
     for (Host host; !context.batcher().isOverloaded() && (host = queue.findNextHost()) != null; ) {
-      if (recordCount++ >= HostSteps.RECORD_BUDGET) {
-        return true;
+      // A loaded state has its memory already, and its permit ends with this turn.
+      if (host.stateLoad == null || !host.stateLoad.isComplete()) {
+        if (budget.isExhausted()) {
+          return true;
+        }
       }
+      budget.addCost(1);
       StreamKeys keys = state.getKeys(host.id.stream());
       Checkpoint checkpoint = findRunnableCheckpoint(host, keys);
       if (checkpoint == null) {
@@ -108,7 +120,7 @@ final class HostScheduler {
       var planner = new HostPlanner(state, host, keys, checkpoint);
       HostPlanner.Plan plan = planner.choosePlan(slot.build);
       if (!plan.step().needsCredit()) {
-        recordCount += steps.runStep(queue.removeHost(host), checkpoint, planner, plan);
+        budget.addCost(steps.runStep(queue.removeHost(host), checkpoint, planner, plan));
         continue;
       }
       // No permit covers a loaded state any longer, so its host does not wait for other suspects.
@@ -129,7 +141,7 @@ final class HostScheduler {
           continue;
         }
       }
-      recordCount += steps.deliverEvents(queue.removeHost(host), keys, checkpoint, chosen);
+      budget.addCost(steps.deliverEvents(queue.removeHost(host), keys, checkpoint, chosen, budget));
     }
     return false;
   }
@@ -137,7 +149,8 @@ final class HostScheduler {
   /** Returns null, and takes the ready host from its queue, if it cannot run now. */
   private @Nullable Checkpoint findRunnableCheckpoint(Host host, StreamKeys keys) {
     ProcessorQueue queue = host.queue;
-    Checkpoint checkpoint = state.findCheckpoint(keys, queue.processorId);
+    StreamHead head = state.getHead(keys);
+    Checkpoint checkpoint = PartitionState.findCheckpoint(head, queue.processorId);
     if (checkpoint == null || !state.isBehind(checkpoint)) {
       hosts.removeHost(queue.removeHost(host));
     } else if (checkpoint.hasUnmergedChanges()) {

@@ -1,5 +1,8 @@
 package dev.surety.core.dispatch;
 
+import dev.surety.protocol.HeapSizes;
+import dev.surety.core.leader.WorkBudget;
+import dev.surety.core.state.InlineStates;
 import dev.surety.core.leader.LeaderContext;
 import dev.surety.core.processor.Build;
 import dev.surety.core.state.PartitionState;
@@ -19,10 +22,7 @@ import org.jspecify.annotations.Nullable;
  * its cost, in records that were read.
  */
 final class HostSteps {
-  /** Records that one processor may read in one call, before other work gets a turn. */
-  static final int RECORD_BUDGET = 1024;
-
-  /** A delivery counts as one more record for each time it has this size. */
+  /** A delivery counts as one more record for each time it takes this much heap. */
   private static final int BYTES_PER_RECORD = 4 << 10;
 
   private final LeaderContext context;
@@ -82,7 +82,7 @@ final class HostSteps {
   }
 
   /** Sends the host's next events, unless it has none for the build or has to load its state. */
-  long deliverEvents(Host host, StreamKeys keys, Checkpoint checkpoint, WorkerSlot slot) {
+  long deliverEvents(Host host, StreamKeys keys, Checkpoint checkpoint, WorkerSlot slot, DispatchBudget budget) {
     long cursor = checkpoint.getCursor();
     boolean migrates = HostPlanner.needsMigration(checkpoint, slot.build);
     boolean includesState = migrates || host.stateNeeded || !slot.isStateCached(checkpoint);
@@ -118,6 +118,8 @@ final class HostSteps {
     DeliverySpans spans =
         DeliverySpans.startSpans(context.ports(), state, keys, checkpoint, builder);
     Delivery delivery = finishDelivery(builder, host, checkpoint, slot);
+    long heapBytes = HeapSizes.estimateBytes(delivery);
+    budget.addUnsentBytes(heapBytes);
     slot.addDelivery(delivery);
     deliveries.addDelivery(
         delivery.getEpoch(),
@@ -129,7 +131,7 @@ final class HostSteps {
             range,
             spans,
             context.getMonotonicNs()));
-    return delivery.getSerializedSize() / BYTES_PER_RECORD
+    return heapBytes / BYTES_PER_RECORD
         + (load == null ? 0 : checkpoint.getSpilledEntryCount())
         + range.endOffset()
         - cursor;
@@ -137,7 +139,7 @@ final class HostSteps {
 
   private void addState(
       Delivery.Builder delivery, Checkpoint checkpoint, @Nullable StateLoad load, WorkerSlot slot) {
-    delivery.setStateIncluded(true).addAllState(checkpoint.getInlineStateList());
+    delivery.setStateIncluded(true).addAllState(InlineStates.listEntries(checkpoint));
     if (load == null) {
       return;
     }
@@ -188,7 +190,7 @@ final class HostSteps {
     }
     if (!DeliveryReader.searchStartOffset(state, host.createKeys(), checkpoint, host)) {
       hosts.resumeHost(host);
-      return RECORD_BUDGET;
+      return WorkBudget.MAX_COST;
     }
     StateLoad load = host.takeStateLoad(checkpoint);
     load.readPage(state);
@@ -211,7 +213,7 @@ final class HostSteps {
             + load.getByteCount() / BYTES_PER_RECORD
             + checkpoint.getStartOffset()
             - host.startSearchOffset
-        : RECORD_BUDGET;
+        : WorkBudget.MAX_COST;
   }
 
   private long takeEpoch() {

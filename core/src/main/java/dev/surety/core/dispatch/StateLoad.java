@@ -1,5 +1,6 @@
 package dev.surety.core.dispatch;
 
+import dev.surety.core.state.InlineStates;
 import com.google.protobuf.ByteString;
 import dev.surety.core.state.CheckpointPhases;
 import dev.surety.core.state.PartitionState;
@@ -53,7 +54,7 @@ public final class StateLoad {
 
   /** Returns the inline entries of {@code checkpoint}, and then the spilled ones read so far. */
   public ByteString encodeState(Checkpoint checkpoint) {
-    return EncodedStateEntries.encodeEntries(checkpoint.getInlineStateList())
+    return EncodedStateEntries.encodeEntries(InlineStates.listEntries(checkpoint))
         .concat(encodedEntries)
         .concat(EncodedStateEntries.encodeEntries(entries));
   }

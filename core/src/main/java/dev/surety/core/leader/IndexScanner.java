@@ -85,6 +85,20 @@ public final class IndexScanner<T extends MessageLite> {
     scanPage();
   }
 
+  /** Advances {@link #nextKey}. Returns false if the entries are too costly for one task. */
+  private boolean visitPage(BufferedStore.Page<T> page) {
+    var budget = new WorkBudget(context.state());
+    for (BufferedStore.Entry<T> entry : page.entries()) {
+      if (budget.isExhausted()) {
+        nextKey = entry.key();
+        return false;
+      }
+      visitor.accept(entry);
+    }
+    nextKey = page.nextKey();
+    return true;
+  }
+
   private void scanPage() {
     if (isStopped) {
       return;
@@ -92,10 +106,13 @@ public final class IndexScanner<T extends MessageLite> {
     long readCountBefore = context.state().getBaseReadCount();
     BufferedStore.Page<T> page =
         context.state().scan(table.createKey(), nextKey, PAGE_SIZE, parser);
-    page.entries().forEach(visitor);
-    nextKey = page.nextKey();
+    boolean isWholePage = visitPage(page);
     if (!firstPassComplete) {
       firstPassReadCount += context.state().getBaseReadCount() - readCountBefore;
+    }
+    if (!isWholePage) {
+      context.scheduleAfter(0, this::scanPage);
+      return;
     }
     if (nextKey != null) {
       boolean initial = !firstPassComplete && ++pageCount <= INITIAL_PAGE_COUNT;

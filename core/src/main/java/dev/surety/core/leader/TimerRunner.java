@@ -37,6 +37,9 @@ public final class TimerRunner {
   /** Bounds how long one round of the second cursor occupies the event loop. */
   private static final int MAX_LOOKAHEAD_PAGE_COUNT = 32;
 
+  /** Bounds how many pages one task reads that have only timers which must not fire. */
+  private static final int MAX_SKIPPED_PAGE_COUNT = WorkBudget.MAX_COST / PAGE_SIZE;
+
   /** A stream with this part of a round's count or bytes has a backlog. */
   private static final int BACKLOG_DIVISOR = 4;
 
@@ -78,6 +81,9 @@ public final class TimerRunner {
    */
   private byte[] earliestTimerKey = NO_KEY;
 
+  /** The last scan ended among overdue timers that must not fire, such as erased ones. */
+  private boolean isSkipping;
+
   private int inFlightCount;
 
   public TimerRunner(LeaderContext context) {
@@ -106,16 +112,20 @@ public final class TimerRunner {
   private void firePage(long nowMs) {
     Key from = Table.DUE_TIMERS.createKey(earliestDueMs, earliestTimerKey);
     List<BufferedStore.Entry<OffsetValue>> entries;
+    int pageCount = 0;
     do {
       BufferedStore.Page<OffsetValue> page =
           context.state().scan(Table.DUE_TIMERS.createKey(), from, PAGE_SIZE, OffsetValue.parser());
       entries = omitTimersAwaitingUpgrade(page.entries());
       from = page.nextKey();
-    } while (entries.isEmpty() && from != null);
-    earliestDueMs = Long.MAX_VALUE;
+    } while (entries.isEmpty() && from != null && ++pageCount < MAX_SKIPPED_PAGE_COUNT);
     if (entries.isEmpty()) {
+      earliestDueMs = from == null ? Long.MAX_VALUE : getDueAtMs(from);
+      earliestTimerKey = from == null ? NO_KEY : getTimerKey(from).getBytes();
+      isSkipping = earliestDueMs <= nowMs;
       return;
     }
+    isSkipping = false;
     // The next scan starts at this page's first timer, because its command may be rejected.
     Key firstKey = entries.getFirst().key();
     earliestDueMs = getDueAtMs(firstKey);
@@ -218,7 +228,9 @@ public final class TimerRunner {
     context.scheduleAfter(
         context.settings().rescanInterval().toMillis(),
         () -> {
-          markTimer(0);
+          if (!isSkipping) { // Otherwise a long skip would never reach the timers behind it.
+            markTimer(0);
+          }
           scheduleRescan();
         });
   }

@@ -9,6 +9,9 @@ public final class WakeQueue {
   /** A scheduled action. */
   public record Wake(long dueNs, long sequence, Runnable action) {}
 
+  /** Most actions only mark a lane, which costs far less than reading a record. */
+  private static final int MAX_ACTION_COUNT = 16 * WorkBudget.MAX_COST;
+
   private final NavigableSet<Wake> wakes =
       new TreeSet<>(Comparator.comparingLong(Wake::dueNs).thenComparingLong(Wake::sequence));
   private long nextSequence;
@@ -25,12 +28,25 @@ public final class WakeQueue {
 
   /** Runs the actions that were scheduled before this call and are due. */
   public void runDue(long nowNs) {
-    long endSequence = nextSequence;
-    while (!wakes.isEmpty()
-        && wakes.first().dueNs() <= nowNs
-        && wakes.first().sequence() < endSequence) {
+    for (long endSequence = nextSequence; isDue(nowNs, endSequence); ) {
       wakes.removeFirst().action().run();
     }
+  }
+
+  /** Like {@link #runDue(long)}, but the actions beyond {@code budget} stay due. */
+  public void runDue(long nowNs, WorkBudget budget) {
+    long endSequence = nextSequence;
+    for (int count = 0;
+        count < MAX_ACTION_COUNT && !budget.isExhausted() && isDue(nowNs, endSequence);
+        count++) {
+      wakes.removeFirst().action().run();
+    }
+  }
+
+  private boolean isDue(long nowNs, long endSequence) {
+    return !wakes.isEmpty()
+        && wakes.first().dueNs() <= nowNs
+        && wakes.first().sequence() < endSequence;
   }
 
   public long getNextDueNs() {

@@ -3,6 +3,7 @@ package dev.surety.core.partition;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import dev.surety.core.leader.WorkBudget;
 import dev.surety.core.admission.AppendAdmission;
 import dev.surety.core.dispatch.Dispatcher;
 import dev.surety.core.leader.BackfillRunner;
@@ -67,7 +68,7 @@ final class PartitionLeader implements StateObserver {
     long nowMs = context.getWallMs();
     followClockStep(nowMs - NANOSECONDS.toMillis(nowNs));
     spans.exportSettledSpans();
-    context.wakes().runDue(nowNs);
+    context.wakes().runDue(nowNs, new WorkBudget(context.state()));
     context.barrier().runPending();
     purge.advancePurge();
     if (context.barrier().awaitsConfirmation()) {

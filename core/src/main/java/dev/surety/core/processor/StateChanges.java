@@ -1,5 +1,6 @@
 package dev.surety.core.processor;
 
+import dev.surety.core.state.InlineStates;
 import dev.surety.core.replay.CodeRevision;
 import dev.surety.core.replay.EntryMarks;
 import dev.surety.core.replay.StateWriters;
@@ -76,7 +77,7 @@ public final class StateChanges implements StateUpdate {
     hadSpilledEntries = spilledEntryCount > 0;
     stateBytes = checkpoint.getStateBytes();
     computesHashes = checkpoint.hasRerunStateDifference();
-    for (StateEntry entry : checkpoint.getInlineStateList()) {
+    for (StateEntry entry : InlineStates.listEntries(checkpoint)) {
       inlineEntries.put(entry.getKey(), entry);
       inlineBytes += EntryWriters.measureEntry(entry);
     }
@@ -116,9 +117,8 @@ public final class StateChanges implements StateUpdate {
       spilledInsertions.stream()
           .forEach(index -> stream.store.insert(createSpilledKey(index), createEntry(index)));
     }
-    result
-        .clearInlineState()
-        .addAllInlineState(inlineEntries.values())
+    InlineStates.encodeEarlierStates(stream, checkpoint);
+    InlineStates.setEntries(stream.state, result, List.copyOf(inlineEntries.values()))
         .clearSpilledValues()
         .addAllSpilledValues(listedValues.values())
         .setSpilledEntryCount(spilledEntryCount)

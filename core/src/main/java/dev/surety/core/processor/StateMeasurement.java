@@ -1,5 +1,6 @@
 package dev.surety.core.processor;
 
+import dev.surety.core.state.InlineStates;
 import dev.surety.core.state.PartitionState;
 import dev.surety.core.state.SpilledValues;
 import dev.surety.core.state.StateHashes;
@@ -35,7 +36,7 @@ public final class StateMeasurement {
     this.keys = keys;
     this.checkpoint = checkpoint;
     this.changes = changes;
-    checkpoint.getInlineStateList().forEach(entry -> inlineEntries.put(entry.getKey(), entry));
+    InlineStates.listEntries(checkpoint).forEach(entry -> inlineEntries.put(entry.getKey(), entry));
     keyHashes = new long[changes.size()];
     stateBytes = checkpoint.getStateBytes();
   }

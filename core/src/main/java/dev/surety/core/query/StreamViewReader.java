@@ -1,5 +1,6 @@
 package dev.surety.core.query;
 
+import dev.surety.core.state.InlineStates;
 import com.google.protobuf.ByteString;
 import dev.surety.core.dispatch.Dispatcher;
 import dev.surety.core.dispatch.StateLoad;
@@ -86,7 +87,7 @@ final class StreamViewReader {
 
   private ByteString encodeEntry(StreamKeys keys, Checkpoint checkpoint, String name) {
     return EncodedStateEntries.encodeEntries(
-        checkpoint.getInlineStateList().stream()
+        InlineStates.listEntries(checkpoint).stream()
             .filter(entry -> entry.getKey().equals(name))
             .findAny()
             .or(() -> Optional.ofNullable(SpilledValues.findEntry(state, keys, checkpoint, name)))

@@ -2,6 +2,8 @@ package dev.surety.core.retention;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import org.jspecify.annotations.Nullable;
+import dev.surety.core.leader.WorkBudget;
 import com.google.protobuf.ByteString;
 import dev.surety.core.leader.LeaderContext;
 import dev.surety.core.state.PartitionState;
@@ -112,6 +114,10 @@ public final class TrimRunner {
 
   private void proposeDueTrims() {
     List<Key> dueKeys = listDueKeys();
+    if (dueKeys == null) {
+      context.scheduleAfter(MIN_PAUSE_MS, () -> isWaiting = false);
+      return;
+    }
     if (dueKeys.isEmpty()) {
       recordCaughtUp();
       context.scheduleAfter(IDLE_PAUSE_MS, () -> isWaiting = false);
@@ -122,14 +128,15 @@ public final class TrimRunner {
     submitCommand(Command.newBuilder().setTrimStreams(command), () -> isWaiting = false);
   }
 
-  private List<Key> listDueKeys() {
+  /** Returns null if it has read as many entries of erased streams as one task may. */
+  private @Nullable List<Key> listDueKeys() {
     long nowNs = context.getMonotonicNs();
     if (nowNs - scanStartNs >= context.settings().rescanInterval().toNanos()) {
       scanStartNs = nowNs;
       scanKey = Table.DUE_TRIMS.createKey();
     }
     Key nowKey = Table.DUE_TRIMS.createKey(context.getWallMs(), new byte[0]);
-    while (true) {
+    for (int count = 0; count < WorkBudget.MAX_COST; count += PAGE_SIZE) {
       var page = state.scan(Table.DUE_TRIMS.createKey(), scanKey, PAGE_SIZE, OffsetValue.parser());
       List<Key> dueKeys =
           page.entries().stream()
@@ -146,6 +153,7 @@ public final class TrimRunner {
       }
       scanKey = nextKey;
     }
+    return null;
   }
 
   private void proposeOutcomeTrim() {

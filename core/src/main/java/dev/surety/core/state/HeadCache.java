@@ -1,5 +1,6 @@
 package dev.surety.core.state;
 
+import dev.surety.protocol.HeapSizes;
 import dev.surety.core.memory.PartitionMemory;
 import dev.surety.core.store.BufferedStore;
 import dev.surety.protocol.StreamHead;
@@ -23,6 +24,14 @@ final class HeadCache {
   private static final int MAX_IDLE_COUNT = 32;
 
   private static final int PARSED_OVERHEAD_BYTES = 1024;
+  private static final int CHECKPOINT_OVERHEAD_BYTES = 256;
+
+  /** Parsing or encoding a head with this much heap costs about as much as reading a record. */
+  private static final int BYTES_PER_COST_UNIT = 8 << 10;
+
+  /** A caller searches the checkpoints of each head that it gets. */
+  private static final int SEARCHED_BYTES_PER_CHECKPOINT = 64;
+
   private static final int MAX_RECORD_BYTES = 2048;
 
   /** Parsed attributes take many times their encoded size. */
@@ -61,6 +70,7 @@ final class HeadCache {
   private @Nullable ParsedHead lastUsed;
   private long parsedBytes;
   private long encodedBytes;
+  private long processedBytes;
 
   HeadCache(BufferedStore store, PartitionMemory memory) {
     this.memory = memory;
@@ -72,17 +82,24 @@ final class HeadCache {
     return parsed == null ? new StreamKeys(stream) : parsed.keys;
   }
 
+  long getCost() {
+    return processedBytes / BYTES_PER_COST_UNIT;
+  }
+
   /** Returns an empty head for a stream that has no record. */
   StreamHead getHead(StreamKeys keys) {
     ParsedHead parsed = findParsedHead(keys.getStream());
     if (parsed != null) {
+      processedBytes += (long) SEARCHED_BYTES_PER_CHECKPOINT * parsed.head.getCheckpointsCount();
       return parsed.head;
     }
     StreamHead head = loadHead(keys);
     if (head == null) {
       return StreamHead.getDefaultInstance();
     }
-    setParsedHead(addParsedHead(keys), head, null);
+    parsed = addParsedHead(keys);
+    setParsedHead(parsed, head, null);
+    processedBytes += parsed.byteCount;
     return head;
   }
 
@@ -166,7 +183,7 @@ final class HeadCache {
     long maxBytes = memory.scaleLimit(MAX_PARSED_BYTES);
     parsedBytes -= parsed.byteCount;
     parsed.head = head;
-    parsed.byteCount = PARSED_OVERHEAD_BYTES + head.getSerializedSize();
+    parsed.byteCount = estimateParsedBytes(head);
     // In a burst, the heads need the space, and a record would be promoted before its next read.
     if (record != null && parsedBytes < maxBytes / 2 && !isIdle(head) && isSmall(record)) {
       parsed.newestRecord = record;
@@ -182,9 +199,20 @@ final class HeadCache {
         evictIfIdle(idleHeads.removeFirst());
       }
     }
-    while (parsedBytes > maxBytes) {
+    // One head stays whatever its size, or each of a step's lookups would parse it again.
+    while (parsedBytes > maxBytes && parsedHeads.size() > 1) {
       evictHead(parsedHeads.firstEntry().getValue());
     }
+  }
+
+  private static int estimateParsedBytes(StreamHead head) {
+    int objectBytes = 0;
+    for (int index = 0; index < head.getCheckpointsCount(); index++) {
+      objectBytes +=
+          CHECKPOINT_OVERHEAD_BYTES
+              + HeapSizes.ITEM_BYTES * head.getCheckpoints(index).getInlineStateCount();
+    }
+    return Math.max(PARSED_OVERHEAD_BYTES, objectBytes) + head.getSerializedSize();
   }
 
   private static boolean isSmall(StreamRecord record) {
@@ -220,6 +248,7 @@ final class HeadCache {
     if (parsed.dirty) {
       parsed.dirty = false;
       byte[] encoded = parsed.head.toByteArray();
+      processedBytes += parsed.byteCount;
       store.putEncoded(parsed.keys.createKey(Table.STREAMS), encoded);
       setEncodedHead(parsed.keys.getStream(), encoded);
     }

@@ -249,13 +249,18 @@ public final class PartitionState {
     return HeadUpdater.updateHead(this, heads.getHead(keys));
   }
 
+  /** Returns the cost of all reads of heads so far, in the unit of a leader's WorkBudget. */
+  public long getHeadCost() {
+    return heads.getCost();
+  }
+
   public @Nullable Checkpoint findCheckpoint(StreamKeys keys, String processorId) {
-    for (Checkpoint checkpoint : getHead(keys).getCheckpointsList()) {
-      if (checkpoint.getProcessorId().equals(processorId)) {
-        return checkpoint;
-      }
-    }
-    return null;
+    return findCheckpoint(getHead(keys), processorId);
+  }
+
+  public static @Nullable Checkpoint findCheckpoint(StreamHead head, String processorId) {
+    int index = HeadUpdater.findCheckpointIndex(head, processorId);
+    return index < 0 ? null : head.getCheckpoints(index);
   }
 
   /** Whether the checkpoint has events to process or a state to rebuild. */
@@ -276,9 +281,9 @@ public final class PartitionState {
   public List<StateEntry> getProcessorState(StreamKeys keys, Checkpoint checkpoint) {
     CheckpointPhases.requireMerged(checkpoint);
     if (checkpoint.getSpilledEntryCount() == 0) {
-      return checkpoint.getInlineStateList();
+      return InlineStates.listEntries(checkpoint);
     }
-    List<StateEntry> entries = new ArrayList<>(checkpoint.getInlineStateList());
+    List<StateEntry> entries = new ArrayList<>(InlineStates.listEntries(checkpoint));
     Key prefix = keys.createKey(Table.SPILLED_STATE, checkpoint.getProcessorId(), "");
     store
         .scanAll(prefix, StateEntry.parser())

@@ -1,5 +1,6 @@
 package dev.surety.node.http;
 
+import dev.surety.core.state.InlineStates;
 import dev.surety.core.query.Checkpoints;
 import dev.surety.core.query.Responses;
 import dev.surety.node.ProcessLimits;
@@ -110,7 +111,7 @@ public final class PageReader {
         (long) checkpoint.getSpilledEntryCount() + checkpoint.getUnmergedChanges().getChangeCount();
     if (maxSpilledCount == 0 && !mayAwaitRebuild) {
       return CompletableFuture.completedFuture(
-          createState(head, processorId, checkpoint.getInlineStateList(), key));
+          createState(head, processorId, InlineStates.listEntries(checkpoint), key));
     }
     PartitionRequest request = createGetStream(stream, processorId, key);
     long stateBytes = checkpoint.getStateBytes() + STATE_ENTRY_OVERHEAD_BYTES * maxSpilledCount;

@@ -60,7 +60,7 @@ final class WorkerConnection implements WorkerLink {
   private static final long MAX_ITEM_COUNT =
       ProcessLimits.MEMORY.maxWorkerMessageBytes / HeapSizes.ITEM_BYTES;
 
-  /** Smaller messages are bounded by the credit of a worker, and skip the shared counter. */
+  /** Smaller messages skip the shared counter while the socket takes them. */
   private static final int MIN_BUDGETED_BYTES = 4 << 10;
 
   private static final int MAX_READ_TIMEOUT_MS = 600_000;
@@ -367,7 +367,7 @@ final class WorkerConnection implements WorkerLink {
     byte[] bytes = WorkerFrames.encodeFrame(builder.build(), receivedFrames.hasChecksums());
     int length = bytes.length;
     ChannelPromise written = channel.newPromise();
-    if (length >= MIN_BUDGETED_BYTES) {
+    if (length >= MIN_BUDGETED_BYTES || !channel.isWritable()) {
       ResourceBudget budget = registry.getMemory().deliveries;
       reservation.forceReserve(budget, length);
       written.addListener(_ -> reservation.release(budget, length));
