@@ -18,7 +18,6 @@ import dev.surety.sdk.connector.InvalidSettingException;
 import dev.surety.sdk.connector.Setting;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.Reader;
 import java.io.StringReader;
 import java.io.StringWriter;
 import java.nio.file.Files;
@@ -144,7 +143,8 @@ public final class ProviderConfiguration {
     return definition.build();
   }
 
-  private static ConfigurationFile parseProviders(YamlMapping document, ConnectorRegistry registry) {
+  private static ConfigurationFile parseProviders(
+      YamlMapping document, ConnectorRegistry registry) {
     document.rejectUnknownKeys(List.of("providers"));
     if (document.getKeys().isEmpty()) {
       throw document.createError("providers", "is required; write \"providers: {}\" for none");

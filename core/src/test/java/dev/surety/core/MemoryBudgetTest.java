@@ -2,13 +2,11 @@ package dev.surety.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.surety.protocol.AccountDefinition;
-import java.util.HashMap;
-import java.util.Map;
 import com.google.protobuf.ByteString;
 import dev.surety.core.leader.PartitionSettings;
 import dev.surety.core.memory.PartitionMemory;
 import dev.surety.core.port.ProviderCall;
+import dev.surety.protocol.AccountDefinition;
 import dev.surety.protocol.BudgetReservation;
 import dev.surety.protocol.DeliveryResult;
 import dev.surety.protocol.EncodedStateEntries;
@@ -17,7 +15,9 @@ import dev.surety.protocol.StateEntry;
 import dev.surety.protocol.TimerChange;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** Work waits while a budget of the node is exhausted, and continues by itself. */
@@ -141,7 +141,8 @@ class MemoryBudgetTest {
             PartitionFixture.KEYS_ONLY, PartitionSettings.DEFAULT.withMemory(memory));
     Map<String, AccountDefinition> accounts = new HashMap<>();
     for (int index = 0; index < 10_000; index++) {
-      accounts.put("a" + index, AccountDefinition.newBuilder().putSettings("token", "env:TOKEN").build());
+      accounts.put(
+          "a" + index, AccountDefinition.newBuilder().putSettings("token", "env:TOKEN").build());
     }
     fixture.commitsStalled = true;
     fixture.changeProvider(provider -> provider.putAllAccounts(accounts));

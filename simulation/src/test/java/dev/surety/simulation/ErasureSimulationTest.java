@@ -6,10 +6,10 @@ import static dev.surety.simulation.cluster.SeedRanges.FIRST_ERASURE_SEED;
 import static dev.surety.simulation.cluster.SeedRanges.FIRST_RERUN_SEED;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.HashSet;
-import java.util.Set;
 import dev.surety.simulation.cluster.SimulatedCluster;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 

@@ -1,6 +1,5 @@
 package dev.surety.worker;
 
-import org.jspecify.annotations.Nullable;
 import dev.surety.protocol.DeliveryResult;
 import dev.surety.protocol.DeliveryStarted;
 import dev.surety.protocol.HeapSizes;
@@ -15,6 +14,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One connection to one node, from the hello to the close, with a reader and a writer thread. */
 final class NodeSession implements ResultSink {
@@ -156,7 +156,8 @@ final class NodeSession implements ResultSink {
           WorkerMessage.Builder message = WorkerMessage.newBuilder();
           long byteCount = 0;
           for (DeliveryResult result;
-              byteCount < WorkerProtocol.TARGET_MESSAGE_BYTES && (result = takeResult()) != null; ) {
+              byteCount < WorkerProtocol.TARGET_MESSAGE_BYTES
+                  && (result = takeResult()) != null; ) {
             byteCount += HeapSizes.estimateBytes(result);
             message.addResults(result);
           }

@@ -1,10 +1,10 @@
 package dev.surety.worker;
 
-import java.util.Objects;
 import dev.surety.protocol.DeliveryResult;
 import dev.surety.protocol.TerminalText;
 import dev.surety.worker.host.DeliveryRun;
 import dev.surety.worker.host.HostRunner;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
 

@@ -3,7 +3,6 @@ package dev.surety.worker;
 import static dev.surety.worker.host.Deliveries.createDelivery;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.surety.sdk.StateKey;
 import com.google.protobuf.ByteString;
 import dev.surety.protocol.Delivery;
 import dev.surety.protocol.DeliveryResult;
@@ -14,6 +13,7 @@ import dev.surety.protocol.StateEntry;
 import dev.surety.sdk.Event;
 import dev.surety.sdk.Obligation;
 import dev.surety.sdk.ProcessorContext;
+import dev.surety.sdk.StateKey;
 import dev.surety.worker.host.HostRunner;
 import dev.surety.worker.host.LoadedProcessor;
 import dev.surety.worker.host.StateCache;

@@ -1,12 +1,12 @@
 package dev.surety.core.checkpoint;
 
-import dev.surety.core.state.InlineStates;
 import dev.surety.core.processor.StateRebuilds;
 import dev.surety.core.processor.TrimmedHistory;
 import dev.surety.core.replay.StateWriters;
 import dev.surety.core.state.AddedTypes;
 import dev.surety.core.state.CheckpointPhases;
 import dev.surety.core.state.CommandResult;
+import dev.surety.core.state.InlineStates;
 import dev.surety.core.state.PartitionState;
 import dev.surety.core.state.SpilledValues;
 import dev.surety.core.state.StreamWriter;
@@ -94,7 +94,9 @@ public final class ResetApplier {
   private static List<StateEntry> listRemovedEntries(
       StreamWriter stream, Checkpoint checkpoint, ResetState command) {
     return Stream.concat(
-            command.hasPartialBytes() ? Stream.empty() : InlineStates.listEntries(checkpoint).stream(),
+            command.hasPartialBytes()
+                ? Stream.empty()
+                : InlineStates.listEntries(checkpoint).stream(),
             command.getSpilledKeysList().stream()
                 .flatMap(
                     name ->

@@ -99,7 +99,8 @@ record JoinPolicy(ControllerOptions options) {
             new DelayJoin(
                 "Node '%s' has another --replicas; give every node the same".formatted(id)));
       }
-      if (!own.hasRestoreSource() && !observed.nodes().keySet().containsAll(status.getUnlistedMemberIdsList())) {
+      if (!own.hasRestoreSource()
+          && !observed.nodes().keySet().containsAll(status.getUnlistedMemberIdsList())) {
         return List.of(
             new DelayJoin(
                 ("This node has no data, and waits for the nodes %s, which were in a cluster with node '%s'."

@@ -1,10 +1,9 @@
 package dev.surety.core.dispatch;
 
-import dev.surety.protocol.HeapSizes;
-import dev.surety.core.leader.WorkBudget;
-import dev.surety.core.state.InlineStates;
 import dev.surety.core.leader.LeaderContext;
+import dev.surety.core.leader.WorkBudget;
 import dev.surety.core.processor.Build;
+import dev.surety.core.state.InlineStates;
 import dev.surety.core.state.PartitionState;
 import dev.surety.core.state.StreamKeys;
 import dev.surety.core.trace.DeliverySpans;
@@ -12,6 +11,7 @@ import dev.surety.protocol.Checkpoint;
 import dev.surety.protocol.Command;
 import dev.surety.protocol.Delivery;
 import dev.surety.protocol.FailureReason;
+import dev.surety.protocol.HeapSizes;
 import dev.surety.protocol.Isolation;
 import dev.surety.protocol.ResetState;
 import java.util.Objects;
@@ -82,7 +82,8 @@ final class HostSteps {
   }
 
   /** Sends the host's next events, unless it has none for the build or has to load its state. */
-  long deliverEvents(Host host, StreamKeys keys, Checkpoint checkpoint, WorkerSlot slot, DispatchBudget budget) {
+  long deliverEvents(
+      Host host, StreamKeys keys, Checkpoint checkpoint, WorkerSlot slot, DispatchBudget budget) {
     long cursor = checkpoint.getCursor();
     boolean migrates = HostPlanner.needsMigration(checkpoint, slot.build);
     boolean includesState = migrates || host.stateNeeded || !slot.isStateCached(checkpoint);

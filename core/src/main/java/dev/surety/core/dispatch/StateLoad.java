@@ -1,8 +1,8 @@
 package dev.surety.core.dispatch;
 
-import dev.surety.core.state.InlineStates;
 import com.google.protobuf.ByteString;
 import dev.surety.core.state.CheckpointPhases;
+import dev.surety.core.state.InlineStates;
 import dev.surety.core.state.PartitionState;
 import dev.surety.core.state.SpilledValues;
 import dev.surety.core.state.StreamKeys;

@@ -20,6 +20,7 @@ import java.util.Deque;
 public final class DeferredEntries {
   /** With a write buffer of full size. A larger entry is applied at once. */
   public static final int MAX_DEFERRED_BYTES = 12 << 20;
+
   private static final int ENTRY_OVERHEAD_BYTES = 128;
   private static final int MAX_WAITING_CHANGES_COUNT = 2;
 

@@ -1,6 +1,5 @@
 package dev.surety.core.partition;
 
-import dev.surety.protocol.ResourceBudget;
 import com.google.protobuf.ByteString;
 import dev.surety.core.apply.ConfigurationApplier;
 import dev.surety.core.apply.StateMachine;
@@ -31,6 +30,7 @@ import dev.surety.protocol.DeliveryStarted;
 import dev.surety.protocol.FlushedChanges;
 import dev.surety.protocol.PartitionRequest;
 import dev.surety.protocol.PartitionResponse;
+import dev.surety.protocol.ResourceBudget;
 import dev.surety.protocol.Sender;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -357,7 +357,9 @@ public final class Partition {
     return Math.min(dueNs, batcher.getNextProposalNs(nowNs));
   }
 
-  /** A node's leaders commit a large change one at a time, since each holds and stores all of it. */
+  /**
+   * A node's leaders commit a large change one at a time, since each holds and stores all of it.
+   */
   private void proposeConfiguration(LeaderContext context, long nowNs) {
     ResourceBudget budget = settings.memory().configurations;
     if (nowNs < nextConfigureNs) {

@@ -1,9 +1,9 @@
 package dev.surety.core.processor;
 
-import dev.surety.core.state.InlineStates;
 import dev.surety.core.replay.CodeRevision;
 import dev.surety.core.replay.EntryMarks;
 import dev.surety.core.replay.StateWriters;
+import dev.surety.core.state.InlineStates;
 import dev.surety.core.state.SpilledValues;
 import dev.surety.core.state.StateHashes;
 import dev.surety.core.state.StateUpdate;

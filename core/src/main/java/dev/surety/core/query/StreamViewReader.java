@@ -1,11 +1,11 @@
 package dev.surety.core.query;
 
-import dev.surety.core.state.InlineStates;
 import com.google.protobuf.ByteString;
 import dev.surety.core.dispatch.Dispatcher;
 import dev.surety.core.dispatch.StateLoad;
 import dev.surety.core.leader.LeaderContext;
 import dev.surety.core.state.HeadUpdater;
+import dev.surety.core.state.InlineStates;
 import dev.surety.core.state.PartitionState;
 import dev.surety.core.state.SpilledValues;
 import dev.surety.core.state.StreamKeys;

@@ -3,7 +3,6 @@ package dev.surety.core.query;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import java.util.HashMap;
 import dev.surety.core.dispatch.Dispatcher;
 import dev.surety.core.leader.LeaderContext;
 import dev.surety.core.state.HeadUpdater;
@@ -17,6 +16,7 @@ import dev.surety.protocol.WaitRequest;
 import dev.surety.protocol.WaitResponse;
 import dev.surety.protocol.WaitStatus;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;

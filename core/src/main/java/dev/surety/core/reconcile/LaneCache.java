@@ -170,15 +170,16 @@ final class LaneCache {
   void markAfterUpload(Lane lane, long index) {
     if (!lane.awaitsArchive && !lane.isRemoved) {
       lane.awaitsArchive = true;
-      lane.archiveWaiter = context
-          .barrier()
-          .awaitUpload(
-              index,
-              result -> {
-                lane.awaitsArchive = false;
-                lane.archiveWaiter = null;
-                markLane(lane);
-              });
+      lane.archiveWaiter =
+          context
+              .barrier()
+              .awaitUpload(
+                  index,
+                  result -> {
+                    lane.awaitsArchive = false;
+                    lane.archiveWaiter = null;
+                    markLane(lane);
+                  });
     }
   }
 

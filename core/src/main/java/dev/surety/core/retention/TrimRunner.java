@@ -2,10 +2,9 @@ package dev.surety.core.retention;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import org.jspecify.annotations.Nullable;
-import dev.surety.core.leader.WorkBudget;
 import com.google.protobuf.ByteString;
 import dev.surety.core.leader.LeaderContext;
+import dev.surety.core.leader.WorkBudget;
 import dev.surety.core.state.PartitionState;
 import dev.surety.core.state.StreamKeys;
 import dev.surety.core.state.Table;
@@ -22,6 +21,7 @@ import dev.surety.protocol.RetentionStatistics;
 import dev.surety.protocol.StreamHead;
 import dev.surety.protocol.TrimStreams;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Proposes a leader's trims, one command at a time. After each it pauses for as long as the command

@@ -1,11 +1,11 @@
 package dev.surety.core.schedule;
 
-import org.jspecify.annotations.Nullable;
-import dev.surety.protocol.ProviderDefinition;
 import dev.surety.protocol.PermitScope;
-import java.util.Set;
+import dev.surety.protocol.ProviderDefinition;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A long Retry-After of an account or target, and the waiters that it holds back. It takes a

@@ -1,6 +1,5 @@
 package dev.surety.core.schedule;
 
-import java.util.HashMap;
 import dev.surety.protocol.PermitScope;
 import dev.surety.protocol.PermitSyncReply;
 import dev.surety.protocol.PermitSyncRequest;
@@ -11,6 +10,7 @@ import dev.surety.protocol.ScopeFault;
 import dev.surety.protocol.ScopeGrant;
 import dev.surety.protocol.ScopeReport;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -142,8 +142,8 @@ final class PermitIssuer {
         scope,
         id -> {
           var budget =
-            new Budget(
-                id, ScopeLimit.of(definitions.get(id.getProvider()), id), lease.getFenceEndNs());
+              new Budget(
+                  id, ScopeLimit.of(definitions.get(id.getProvider()), id), lease.getFenceEndNs());
           AdaptiveRate paused = pauses.remove(id);
           if (paused != null) {
             budget.restorePause(paused);

@@ -1,7 +1,5 @@
 package dev.surety.core.schedule;
 
-import java.util.Objects;
-import java.util.LinkedHashMap;
 import dev.surety.core.effect.Contracts;
 import dev.surety.protocol.PermitScope;
 import dev.surety.protocol.ProviderDefinition;
@@ -12,8 +10,10 @@ import dev.surety.protocol.WaitReason;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -163,7 +163,8 @@ final class Scope extends TimerQueue.Element {
     definition = newDefinition;
     targetsLimited = ScopeLimit.of(newDefinition.getTargetLimit(), false).isLimited();
     Pause.listEndedIds(pauses.keySet(), previous, newDefinition)
-        .forEach(endedId -> Objects.requireNonNull(pauses.get(endedId)).retryNs = Timing.DISTANT_PAST);
+        .forEach(
+            endedId -> Objects.requireNonNull(pauses.get(endedId)).retryNs = Timing.DISTANT_PAST);
     affectedScopes.forEach(
         scope -> {
           if (scope.health.getRetryNs() != Timing.DISTANT_PAST
@@ -344,7 +345,10 @@ final class Scope extends TimerQueue.Element {
   ScopeReport createReport(long nowNs) {
     prefetching =
         parent == null
-            || (!id.hasTarget() && needsTokens() && nowNs - lastUseNs < PREFETCH_RETENTION_NS && !isSavedInPause(nowNs));
+            || (!id.hasTarget()
+                && needsTokens()
+                && nowNs - lastUseNs < PREFETCH_RETENTION_NS
+                && !isSavedInPause(nowNs));
     int retainedCount = keepSpare && prefetching ? Integer.MAX_VALUE : getNeededCount();
     while (getTokenCount() > retainedCount) {
       if (futureTokensNs.pollLast() == null) {
@@ -411,7 +415,9 @@ final class Scope extends TimerQueue.Element {
 
   /** Returns whether the issuer still holds spare tokens ready for an account that is not used. */
   boolean isPrefetchStale(long nowNs) {
-    return parent != null && prefetching && (nowNs - lastUseNs >= PREFETCH_RETENTION_NS || isSavedInPause(nowNs));
+    return parent != null
+        && prefetching
+        && (nowNs - lastUseNs >= PREFETCH_RETENTION_NS || isSavedInPause(nowNs));
   }
 
   /** Whether a {@link Pause} should take over its Retry-After and its waiters. */
@@ -438,8 +444,10 @@ final class Scope extends TimerQueue.Element {
         && !prefetching
         && !isStalled(nowNs)
         && getWaiterCount() + getPermitCount() + getTokenCount() + requestedCount == 0
-        && (isSavedInPause(nowNs) || (nowNs >= health.getRetryNs()
-        && nowNs - lastUseNs >= (health.isHealthy() ? Timing.SECOND_NS : HEALTH_RETENTION_NS)));
+        && (isSavedInPause(nowNs)
+            || (nowNs >= health.getRetryNs()
+                && nowNs - lastUseNs
+                    >= (health.isHealthy() ? Timing.SECOND_NS : HEALTH_RETENTION_NS)));
   }
 
   /** Returns NONE if only the ordinary limits apply. */

@@ -1,8 +1,8 @@
 package dev.surety.core.state;
 
-import dev.surety.protocol.HeapSizes;
 import dev.surety.core.memory.PartitionMemory;
 import dev.surety.core.store.BufferedStore;
+import dev.surety.protocol.HeapSizes;
 import dev.surety.protocol.StreamHead;
 import dev.surety.protocol.StreamRecord;
 import java.nio.ByteBuffer;

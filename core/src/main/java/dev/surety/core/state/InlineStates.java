@@ -1,8 +1,8 @@
 package dev.surety.core.state;
 
-import dev.surety.protocol.ProcessorDefinition;
 import dev.surety.protocol.Checkpoint;
 import dev.surety.protocol.EncodedStateEntries;
+import dev.surety.protocol.ProcessorDefinition;
 import dev.surety.protocol.Rule;
 import dev.surety.protocol.StateEntry;
 import java.util.List;

@@ -182,7 +182,8 @@ public final class ClusterClock implements Clock {
   }
 
   /** A peer's clock that cannot be told from {@code own} confirms it, whatever the round trip. */
-  private OffsetRange combineSamples(OffsetRange own, Function<Sample, OffsetRange> getClock, int voteCount) {
+  private OffsetRange combineSamples(
+      OffsetRange own, Function<Sample, OffsetRange> getClock, int voteCount) {
     List<OffsetRange> ranges = new ArrayList<>(List.of(own));
     for (Sample sample : peerSamples.values()) {
       OffsetRange peer = getClock.apply(sample);

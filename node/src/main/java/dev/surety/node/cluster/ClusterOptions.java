@@ -1,12 +1,12 @@
 package dev.surety.node.cluster;
 
-import java.nio.file.Path;
 import dev.surety.connectors.ConfigurationFile;
 import dev.surety.core.control.ControllerOptions;
 import dev.surety.protocol.CreateCluster;
 import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.Member;
 import dev.surety.protocol.RestoreSource;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;

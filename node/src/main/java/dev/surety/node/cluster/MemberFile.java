@@ -42,8 +42,7 @@ public final class MemberFile {
   /** Returns the recorded ids. Another user's file in a shared directory does not count. */
   List<String> readIds() {
     try {
-      return Files.isRegularFile(file, NOFOLLOW_LINKS)
-              && isOwnFile()
+      return Files.isRegularFile(file, NOFOLLOW_LINKS) && isOwnFile()
           ? Files.readAllLines(file)
           : List.of();
     } catch (IOException e) {
@@ -79,7 +78,8 @@ public final class MemberFile {
           "--peers omits the members {}. Add them before this node's next start: if the listed nodes"
               + " all return on new or rebooted machines without data, they create a second cluster",
           ids);
-      Path temporaryFile = Files.createTempFile(file.toAbsolutePath().getParent(), "surety-", ".tmp");
+      Path temporaryFile =
+          Files.createTempFile(file.toAbsolutePath().getParent(), "surety-", ".tmp");
       Files.move(Files.write(temporaryFile, ids), file, StandardCopyOption.ATOMIC_MOVE);
     } catch (IOException e) {
       LOG.warn("Cannot record the members in {}: {}", file, e.toString());

@@ -1,7 +1,5 @@
 package dev.surety.node.cluster;
 
-import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
 import dev.surety.core.metadata.DeclarationGate;
 import dev.surety.core.metadata.Groups;
 import dev.surety.core.metadata.MetadataRules;
@@ -20,8 +18,10 @@ import dev.surety.protocol.ReplicaStatus;
 import dev.surety.raft.PeerNetwork;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -203,7 +203,8 @@ public final class MetadataClient implements MetadataService {
 
   /** Is called on the thread that carries every heartbeat, and a command can take seconds. */
   private CompletableFuture<byte[]> serveCommand(String senderId, byte[] bytes) {
-    return CompletableFuture.completedFuture(bytes).thenComposeAsync(this::runCommand, commandThread);
+    return CompletableFuture.completedFuture(bytes)
+        .thenComposeAsync(this::runCommand, commandThread);
   }
 
   private CompletableFuture<byte[]> runCommand(byte[] bytes) {

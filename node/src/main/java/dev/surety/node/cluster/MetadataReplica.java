@@ -1,8 +1,5 @@
 package dev.surety.node.cluster;
 
-import java.util.function.Supplier;
-import java.util.concurrent.Future;
-import java.util.Objects;
 import dev.surety.core.metadata.DeclarationGate;
 import dev.surety.core.metadata.MetadataRules;
 import dev.surety.core.metadata.MetadataTables;
@@ -29,7 +26,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A voter of the metadata group. Its state is in memory, and is rebuilt from snapshot and log. */
@@ -141,8 +141,7 @@ public final class MetadataReplica implements Replica {
       preview = MetadataRules.applyCommand(base, stamped);
     } catch (NewerFeatureException e) {
       return CompletableFuture.completedFuture(
-          MetadataRules.createError(
-              ErrorCode.ERROR_CODE_CONFLICT, String.valueOf(e.getMessage())));
+          MetadataRules.createError(ErrorCode.ERROR_CODE_CONFLICT, String.valueOf(e.getMessage())));
     }
     synchronized (this) {
       if (term != leadingTerm) {
@@ -262,7 +261,8 @@ public final class MetadataReplica implements Replica {
     pendingApply = pendingApply.thenRun(() -> captured.complete(getState()));
     return pendingApply.thenApplyAsync(
         _ -> {
-          MetadataResponse snapshot = MetadataResponse.newBuilder().setMetadata(captured.join()).build();
+          MetadataResponse snapshot =
+              MetadataResponse.newBuilder().setMetadata(captured.join()).build();
           try {
             Files.createDirectories(directory);
             StorageFiles.writeMessage(directory.resolve(SNAPSHOT_FILE), snapshot);

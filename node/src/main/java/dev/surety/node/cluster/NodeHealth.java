@@ -1,10 +1,10 @@
 package dev.surety.node.cluster;
 
-import dev.surety.node.ProcessLimits;
 import dev.surety.core.metadata.Groups;
 import dev.surety.core.metadata.RecoveryHistory;
 import dev.surety.core.metadata.RestoreRules;
 import dev.surety.core.time.ClusterClock;
+import dev.surety.node.ProcessLimits;
 import dev.surety.node.StatusService;
 import dev.surety.node.storage.DiskMonitor;
 import dev.surety.protocol.ArchiveProgress;

@@ -1,8 +1,8 @@
 package dev.surety.node.http;
 
-import dev.surety.core.state.InlineStates;
 import dev.surety.core.query.Checkpoints;
 import dev.surety.core.query.Responses;
+import dev.surety.core.state.InlineStates;
 import dev.surety.node.ProcessLimits;
 import dev.surety.node.RequestRouter;
 import dev.surety.protocol.Checkpoint;

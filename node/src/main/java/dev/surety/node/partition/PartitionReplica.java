@@ -1,11 +1,9 @@
 package dev.surety.node.partition;
 
-import java.util.concurrent.TimeUnit;
-import dev.surety.protocol.BudgetReservation;
-import dev.surety.core.partition.DeferredEntries;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.surety.core.memory.PartitionMemory;
+import dev.surety.core.partition.DeferredEntries;
 import dev.surety.core.partition.Partition;
 import dev.surety.core.port.LanePriority;
 import dev.surety.core.state.RetentionPolicy;
@@ -17,6 +15,7 @@ import dev.surety.node.storage.RocksStore;
 import dev.surety.node.storage.SnapshotFiles;
 import dev.surety.node.storage.StorageFiles;
 import dev.surety.node.storage.StoreRewriter;
+import dev.surety.protocol.BudgetReservation;
 import dev.surety.protocol.ClusterConfiguration;
 import dev.surety.protocol.Erasure;
 import dev.surety.protocol.ErasureProgress;
@@ -31,6 +30,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -286,7 +286,8 @@ final class PartitionReplica implements ScrubbedReplica, PurgedReplica {
           RocksStore current = store;
           if (current != null
               && runtime.isAttached(this)
-              && (queuedBytes > 0 || partition.getDeferredBytes() > getMaxDeferredBytes()
+              && (queuedBytes > 0
+                  || partition.getDeferredBytes() > getMaxDeferredBytes()
                   || !current.hasCapacity(memory.getBufferBytes()))) {
             releaseWhenWritten();
           } else {

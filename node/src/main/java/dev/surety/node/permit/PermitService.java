@@ -2,7 +2,6 @@ package dev.surety.node.permit;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import dev.surety.node.ProcessLimits;
 import dev.surety.core.port.Clock;
 import dev.surety.core.port.Permit;
 import dev.surety.core.port.PermitRequest;
@@ -10,6 +9,7 @@ import dev.surety.core.port.PermitSource;
 import dev.surety.core.port.RefusalLog;
 import dev.surety.core.schedule.PermitNode;
 import dev.surety.core.schedule.ProviderStatus;
+import dev.surety.node.ProcessLimits;
 import dev.surety.protocol.AccountCalls;
 import dev.surety.protocol.AccountId;
 import dev.surety.protocol.ClusterConfiguration;

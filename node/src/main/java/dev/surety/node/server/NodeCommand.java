@@ -1,6 +1,5 @@
 package dev.surety.node.server;
 
-import dev.surety.node.cluster.MemberFile;
 import dev.surety.connectors.ConnectorRegistry;
 import dev.surety.connectors.ProviderConfiguration;
 import dev.surety.connectors.Units;
@@ -8,6 +7,7 @@ import dev.surety.core.metadata.ReplicaCounts;
 import dev.surety.node.auth.TokenFile;
 import dev.surety.node.cluster.ClusterOptions;
 import dev.surety.node.cluster.HostPorts;
+import dev.surety.node.cluster.MemberFile;
 import dev.surety.node.http.ApiOptions;
 import dev.surety.protocol.Member;
 import dev.surety.protocol.RestoreSource;

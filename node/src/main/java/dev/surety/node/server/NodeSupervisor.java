@@ -1,6 +1,5 @@
 package dev.surety.node.server;
 
-import dev.surety.node.cluster.MemberFile;
 import dev.surety.connectors.ConfigurationFile;
 import dev.surety.core.metadata.Groups;
 import dev.surety.core.port.Clock;
@@ -10,6 +9,7 @@ import dev.surety.node.cluster.ClusterOptions;
 import dev.surety.node.cluster.ClusterView;
 import dev.surety.node.cluster.ControllerRunner;
 import dev.surety.node.cluster.Gossiper;
+import dev.surety.node.cluster.MemberFile;
 import dev.surety.node.cluster.MetadataClient;
 import dev.surety.node.cluster.MetadataCopy;
 import dev.surety.node.cluster.NodeHealth;

@@ -3,10 +3,10 @@ package dev.surety.node.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.surety.protocol.ApplyConfigurationFile;
 import dev.surety.node.Replica;
 import dev.surety.node.server.SystemClock;
 import dev.surety.node.storage.StorageFiles;
+import dev.surety.protocol.ApplyConfigurationFile;
 import dev.surety.protocol.ClusterMetadata;
 import dev.surety.protocol.CreateCluster;
 import dev.surety.protocol.FeatureVersions;

@@ -1,14 +1,9 @@
 package dev.surety.node.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.atomic.AtomicInteger;
-import dev.surety.node.ProcessLimits;
-import java.net.URI;
-import java.net.Socket;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.surety.client.NewEvent;
 import dev.surety.client.ObligationStatus;
@@ -17,15 +12,20 @@ import dev.surety.client.SuretyException;
 import dev.surety.client.WaitCondition;
 import dev.surety.client.WaitResult;
 import dev.surety.core.query.Responses;
+import dev.surety.node.ProcessLimits;
 import dev.surety.protocol.ErrorCode;
 import dev.surety.protocol.PartitionResponse;
+import java.net.Socket;
+import java.net.URI;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;

@@ -3,10 +3,9 @@ package dev.surety.node.partition;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.nio.file.Files;
-import dev.surety.core.memory.PartitionMemory;
 import dev.surety.core.apply.StateMachine;
 import dev.surety.core.leader.PartitionSettings;
+import dev.surety.core.memory.PartitionMemory;
 import dev.surety.core.port.LanePriority;
 import dev.surety.core.port.LocalProcess;
 import dev.surety.core.port.PartitionPorts;
@@ -20,6 +19,7 @@ import dev.surety.protocol.CommandBatch;
 import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.NewerFeatureException;
 import io.vertx.core.Vertx;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -71,8 +71,10 @@ class SnapshotLoadTest implements Replica.Observer {
     var memory = new PartitionMemory(256 << 20);
     memory.setReplicaCount(24);
     PartitionSettings settings = PartitionSettings.DEFAULT.withMemory(memory);
-    PartitionReplica first = createReplica(Files.createDirectory(directory.resolve("first")), settings);
-    PartitionReplica second = createReplica(Files.createDirectory(directory.resolve("second")), settings);
+    PartitionReplica first =
+        createReplica(Files.createDirectory(directory.resolve("first")), settings);
+    PartitionReplica second =
+        createReplica(Files.createDirectory(directory.resolve("second")), settings);
     first.openState();
     second.openState();
 

@@ -1,6 +1,5 @@
 package dev.surety.raft.node;
 
-import dev.surety.raft.replica.ReceiveBudget;
 import dev.surety.raft.CorruptLogException;
 import dev.surety.raft.KnownVoters;
 import dev.surety.raft.LogListener;
@@ -16,6 +15,7 @@ import dev.surety.raft.proto.DiskCondition;
 import dev.surety.raft.proto.DiskReport;
 import dev.surety.raft.replica.LogCompactor;
 import dev.surety.raft.replica.LogPurger;
+import dev.surety.raft.replica.ReceiveBudget;
 import dev.surety.raft.replica.Replica;
 import dev.surety.raft.replica.ReplicaContext;
 import dev.surety.raft.replica.ReplicaService;

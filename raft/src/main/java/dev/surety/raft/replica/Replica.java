@@ -484,8 +484,7 @@ public final class Replica implements ReplicatedLog {
       return isRunning()
           && writes.getCachedBytes() <= (long) BACKLOG_WINDOW_COUNT * windowBytes
           && listener.canAcceptEntries()
-          && listener.tryAdmitEntry(
-              writes.getEntryBytes(core.getDeliveredIndex() + 1));
+          && listener.tryAdmitEntry(writes.getEntryBytes(core.getDeliveredIndex() + 1));
     }
 
     @Override

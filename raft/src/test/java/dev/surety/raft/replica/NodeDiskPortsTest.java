@@ -31,7 +31,8 @@ class NodeDiskPortsTest {
               _ -> false,
               network,
               Runnable::run,
-              new Throttle(1), new ReceiveBudget(1));
+              new Throttle(1),
+              new ReceiveBudget(1));
       ReplicaStorage storage =
           ReplicaStorage.open(store, "g", directory.resolve("snapshots"), _ -> false);
       var writes = new BufferedLog(storage.log(), (_, _) -> {}, _ -> {});

@@ -1,11 +1,11 @@
 package dev.surety.worker.host;
 
-import dev.surety.protocol.HeapSizes;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.surety.protocol.Declarations;
 import dev.surety.protocol.Event;
 import dev.surety.protocol.EventOutput;
+import dev.surety.protocol.HeapSizes;
 import dev.surety.protocol.ObligationRequest;
 import dev.surety.protocol.OverduePolicy;
 import dev.surety.protocol.ProcessorDefinition;

@@ -1,8 +1,8 @@
 package dev.surety.worker.host;
 
-import dev.surety.protocol.HeapSizes;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import dev.surety.protocol.HeapSizes;
 import dev.surety.protocol.StateEntry;
 import dev.surety.sdk.ProcessorState;
 import dev.surety.sdk.StateKey;

@@ -2,28 +2,28 @@ package dev.surety.node.http.provider;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.surety.node.http.ApiException;
-import dev.surety.node.ProcessLimits;
-import dev.surety.protocol.NodeStatus;
-import dev.surety.protocol.ResourceBudget;
-import dev.surety.protocol.BudgetReservation;
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.surety.connectors.ConnectorRegistry;
 import dev.surety.connectors.ProviderConfiguration;
 import dev.surety.connectors.ProviderEntries;
 import dev.surety.core.metadata.OriginRules;
+import dev.surety.node.ProcessLimits;
 import dev.surety.node.cluster.ProviderUpdater;
 import dev.surety.node.http.ApiContext;
+import dev.surety.node.http.ApiException;
 import dev.surety.node.http.ConfigurationBarrier;
 import dev.surety.node.http.Exchange;
 import dev.surety.node.http.Json;
 import dev.surety.node.http.QueryParameters;
 import dev.surety.node.http.Route;
 import dev.surety.node.http.Route.Access;
+import dev.surety.protocol.BudgetReservation;
 import dev.surety.protocol.ClusterMetadata;
 import dev.surety.protocol.Limits;
 import dev.surety.protocol.MetadataCommand;
+import dev.surety.protocol.NodeStatus;
 import dev.surety.protocol.ProviderDefinition;
+import dev.surety.protocol.ResourceBudget;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -84,7 +84,9 @@ public final class ConfigurationRoutes {
           CompletableFuture<List<ProviderDefinition>> providers = parseProviders(body);
           if (isDryRun) {
             exchange.sendJson(
-                providers.thenCompose(parsed -> previewChanges(parsed, template)).whenComplete((_, _) -> reservation.close()),
+                providers
+                    .thenCompose(parsed -> previewChanges(parsed, template))
+                    .whenComplete((_, _) -> reservation.close()),
                 (json, changes) ->
                     Json.writeObjects(json, "changes", changes, ConfigurationRoutes::writeChange));
             return;
@@ -92,8 +94,10 @@ public final class ConfigurationRoutes {
           exchange.sendJson(
               api.auditChange(
                       exchange,
-                      providers.thenCompose(
-                          parsed -> updater.replaceProviders(parsed, registry, template)).whenComplete((_, _) -> reservation.close()))
+                      providers
+                          .thenCompose(
+                              parsed -> updater.replaceProviders(parsed, registry, template))
+                          .whenComplete((_, _) -> reservation.close()))
                   .thenCompose(metadata -> ConfigurationBarrier.awaitPartitions(api, metadata)),
               (json, metadata) ->
                   Json.writeObjects(

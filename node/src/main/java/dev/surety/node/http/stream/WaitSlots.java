@@ -1,11 +1,8 @@
 package dev.surety.node.http.stream;
 
-import java.util.function.Consumer;
-import dev.surety.protocol.ErrorCode;
-import dev.surety.core.query.Responses;
-import java.util.concurrent.ThreadLocalRandom;
 import dev.surety.connectors.ConfigurationException;
 import dev.surety.connectors.Units;
+import dev.surety.core.query.Responses;
 import dev.surety.node.ProcessLimits;
 import dev.surety.node.http.ApiContext;
 import dev.surety.node.http.ApiException;
@@ -15,11 +12,14 @@ import dev.surety.node.http.QueryParameters;
 import dev.surety.node.http.TenantShares;
 import dev.surety.node.http.event.Refusals;
 import dev.surety.protocol.BudgetReservation;
+import dev.surety.protocol.ErrorCode;
 import dev.surety.protocol.PartitionRequest;
 import dev.surety.protocol.PartitionResponse;
 import dev.surety.protocol.ResourceBudget;
 import dev.surety.protocol.WaitRequest;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
 
 /** Admits the requests that wait. They hold connections as live tails do, and share their limit. */
 final class WaitSlots {
@@ -81,10 +81,12 @@ final class WaitSlots {
     ClientBudget.Holding connection = api.tailBudget().createHolding(exchange);
     var memory = new BudgetReservation("wait");
     var slot =
-        new Slot(connection, () -> {
-          memory.close();
-          shares.releaseAmount(exchange.getPrincipal(), 1);
-        });
+        new Slot(
+            connection,
+            () -> {
+              memory.close();
+              shares.releaseAmount(exchange.getPrincipal(), 1);
+            });
     if (!connection.tryAdd(1, 0)) {
       slot.close();
       throw new ApiException(
