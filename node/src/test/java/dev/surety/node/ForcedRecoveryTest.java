@@ -1,5 +1,6 @@
 package dev.surety.node;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.surety.core.apply.StateMachine;
@@ -11,6 +12,7 @@ import dev.surety.node.storage.StorageFiles;
 import dev.surety.protocol.PartitionRequest;
 import dev.surety.protocol.ReadRequest;
 import dev.surety.protocol.StreamHash;
+import dev.surety.raft.wal.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -67,6 +69,48 @@ class ForcedRecoveryTest {
     cluster.stopNode("a");
     cluster.startNode("a");
     cluster.checkEvents("a");
+  }
+
+  @Test
+  void keepsTheDatabaseOfASoleNodeWhoseLogIsCut() throws IOException {
+    cluster.startNode("a");
+    cluster.appendEvents("a", 12);
+    cluster.stopNode("a");
+    Path logDirectory = cluster.getDataDirectory("a").resolve("raft/wal");
+    for (Path segment : DurableFiles.listDirectory(logDirectory).reversed()) {
+      String content = Files.readString(segment, ISO_8859_1);
+      if (content.contains("event-11")) {
+        Files.writeString(segment, content.substring(0, content.indexOf("event-11")), ISO_8859_1);
+        break;
+      }
+      Files.delete(segment);
+    }
+
+    cluster.startNodes("a");
+
+    cluster.checkEvents("a");
+    cluster.appendEvents("a", 12);
+    cluster.stopNode("a");
+    cluster.startNodes("a");
+    cluster.checkEvents("a");
+  }
+
+  @Test
+  void emptiedNodesAreReadyOnlyOnceTheyHaveTheirReplicas() throws IOException {
+    cluster.startCluster("a", "b", "c");
+    cluster.appendEvents("a", 12);
+    cluster.stopAll();
+    StorageFiles.deleteDirectory(cluster.getDataDirectory("b"));
+    StorageFiles.deleteDirectory(cluster.getDataDirectory("c"));
+    forceRecovery("a");
+    cluster.waitUntilReady();
+
+    cluster.startNodes("b", "c");
+
+    for (String id : List.of("b", "c")) {
+      assertThat(cluster.getNode(id).metadata().getMetadata().getPartitionsList())
+          .allMatch(placement -> placement.getReplicaIdsList().contains(id));
+    }
   }
 
   @Test

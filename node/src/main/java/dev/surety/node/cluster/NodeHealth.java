@@ -2,6 +2,7 @@ package dev.surety.node.cluster;
 
 import dev.surety.core.metadata.Groups;
 import dev.surety.core.metadata.RecoveryHistory;
+import dev.surety.core.metadata.ReplicaCounts;
 import dev.surety.core.metadata.RestoreRules;
 import dev.surety.core.time.ClusterClock;
 import dev.surety.node.ProcessLimits;
@@ -11,6 +12,7 @@ import dev.surety.protocol.ArchiveProgress;
 import dev.surety.protocol.ClusterMetadata;
 import dev.surety.protocol.ControlStatus;
 import dev.surety.protocol.Member;
+import dev.surety.protocol.MemberState;
 import dev.surety.protocol.NodeStatus;
 import dev.surety.protocol.ProcessorDefinition;
 import dev.surety.protocol.PurgedGenerations;
@@ -51,6 +53,7 @@ public final class NodeHealth implements StatusService {
   private volatile boolean isRecoveryUnfinished;
   private volatile Set<Integer> partitionsWithoutQuorum = Set.of();
   private volatile boolean hasServed;
+  private volatile boolean hasBeenReady;
   private volatile boolean joined;
   private volatile boolean stopping;
   private long sequenceNumber;
@@ -290,6 +293,31 @@ public final class NodeHealth implements StatusService {
     for (int partition = 0; partition < metadata.getPartitionsCount(); partition++) {
       if (!hasServingLeader(partition)) {
         return "Partition " + partition + " has no leader that this node can reach";
+      }
+    }
+    String missingReplica = hasBeenReady ? null : findMissingReplica(metadata);
+    hasBeenReady = missingReplica == null;
+    return missingReplica;
+  }
+
+  /**
+   * A node that joins a cluster without its full redundancy, as after a forced recovery, waits for
+   * its replicas. Only a start waits, so that a later repair makes no running node unready.
+   */
+  private @Nullable String findMissingReplica(ClusterMetadata metadata) {
+    String nodeId = constantFields.getNodeId();
+    if (metadata.getMembersList().stream()
+        .anyMatch(
+            member ->
+                member.getId().equals(nodeId)
+                    && member.getState() == MemberState.MEMBER_STATE_DRAINING)) {
+      return null;
+    }
+    for (int group : Groups.listGroups(metadata)) {
+      List<String> replicaIds = Groups.getPlacement(metadata, group).getReplicaIdsList();
+      if (replicaIds.size() < ReplicaCounts.getCount(metadata) && !replicaIds.contains(nodeId)) {
+        return "%s has only %d of %d replicas, and none on this node yet"
+            .formatted(Groups.getName(group), replicaIds.size(), ReplicaCounts.getCount(metadata));
       }
     }
     return null;

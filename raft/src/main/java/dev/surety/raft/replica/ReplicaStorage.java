@@ -195,6 +195,11 @@ public record ReplicaStorage(LogStore store, GroupLog log, SnapshotStore snapsho
       throws IOException {
     long term = Math.max(1, readLastPosition().getTerm());
     saveSnapshot(soleVoterId, LogPositions.of(term, index), listener);
+    if (store.describeDisk().marker().getHasShortLog()) {
+      // A snapshot that the log does not continue would count as a leftover of another directory.
+      log.appendRecords(
+          List.of(LogRecord.createMarker(LogRecord.Type.RESET, log.getGroupId(), index + 1)));
+    }
   }
 
   /** The replica counts as stored only after the last step, so a crash allows a repetition. */

@@ -38,11 +38,13 @@ public final class MarkerRules {
       long logEnd,
       LongSupplier drawId) {
     DiskMarker.Builder marker = stored.toBuilder();
-    boolean isSuspect =
-        isCopy
-            || (witness != null && (logEnd < witness.logEnd() || isOfOtherCopy(witness, stored)));
+    boolean isOtherDirectory = isCopy || (witness != null && isOfOtherCopy(witness, stored));
+    boolean isSuspect = isOtherDirectory || (witness != null && logEnd < witness.logEnd());
     if (isSuspect || stored.getDiskId() == 0) {
-      marker.setDiskId(drawId.getAsLong()).setIsCopy(isSuspect);
+      marker
+          .setDiskId(drawId.getAsLong())
+          .setIsCopy(isSuspect)
+          .setHasShortLog(isSuspect && !isOtherDirectory);
       if (stored.getDiskId() != 0) {
         marker
             .clearEarlierDiskIds()
