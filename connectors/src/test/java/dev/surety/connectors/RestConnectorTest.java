@@ -477,6 +477,22 @@ class RestConnectorTest {
     assertThat(evidence.getScopeUnknown()).isEqualTo(body.equals("{}"));
   }
 
+  @Test
+  void unreadableBodyLeavesOnlyTheWeakerOfTwoDenials() {
+    fixture.configure(
+        createEntries(
+            LOOKUPS + ", key_retention: 1h",
+            POST
+                + ", idempotency_key: {header: K}, declined: {statuses: [402], final_for_key: true},"
+                + " invalid: {pointer: /bad, exists: true}, lookup: {path: '/{key}', success: {statuses: [200]},"
+                + " absent: {statuses: [404]}, declined: {pointer: /ok, values: [false]}}"));
+
+    assertThat(getKindName(fixture.runCall(CALL_KIND_LOOKUP, 404, "Not Found")))
+        .isEqualTo("ABSENT");
+    assertThat(getKindName(fixture.runCall(CALL_KIND_SEND, 402, "{\"bad\":NaN}")))
+        .isEqualTo("UNKNOWN");
+  }
+
   private void configure(String operation) {
     fixture.configure(createEntries(LIFETIME, operation));
   }

@@ -75,11 +75,10 @@ record ReplyTable(List<ReplyRule> rules, Optional<JsonPointer> result, boolean a
     if (matches.stream().anyMatch(other -> other.meaning() != rule.meaning())) {
       return createUnproven("The reply matches the contradicting rules", matches, response);
     }
-    // Either kind of rejection shows that the request had no effect.
     List<ReplyRule> undecidable =
         rules.stream()
             .filter(other -> other.meaning() != rule.meaning() && other.isUndecidable(response))
-            .filter(other -> !other.meaning().isRejection() || !rule.meaning().isRejection())
+            .filter(other -> !isImpliedBy(rule, other))
             .toList();
     if (!undecidable.isEmpty()) {
       return createUnproven(
@@ -100,6 +99,14 @@ record ReplyTable(List<ReplyRule> rules, Optional<JsonPointer> result, boolean a
         rules.stream().filter(rule -> rule.matches(response, call.idempotencyKey())).toList();
     List<ReplyRule> specific = matches.stream().filter(rule -> rule.pointer().isPresent()).toList();
     return specific.isEmpty() ? matches : specific;
+  }
+
+  /** Whether {@code rule} claims only that there is no effect, which {@code other} does too. */
+  private boolean isImpliedBy(ReplyRule rule, ReplyRule other) {
+    boolean barsNothing =
+        rule.meaning() == Meaning.ABSENT
+            || (answersSend && rule.meaning().isRejection() && !rule.isFinalForKey());
+    return barsNothing && (other.meaning().isRejection() || other.meaning() == Meaning.ABORTED);
   }
 
   private Evidence createUnproven(
