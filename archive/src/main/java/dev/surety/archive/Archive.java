@@ -1,5 +1,6 @@
 package dev.surety.archive;
 
+import dev.surety.archive.proto.Terminal;
 import com.google.protobuf.ByteString;
 import dev.surety.archive.proto.ArchiveObject.ContentCase;
 import dev.surety.archive.proto.Base;
@@ -119,6 +120,11 @@ public final class Archive implements AutoCloseable {
 
   public boolean isDisabled(long historyNumber) throws IOException {
     return context.findObject(Keys.getDisabledKey(historyNumber)) != null;
+  }
+
+  /** Returns what has ended a whole history, or null if at most single runs of it are fenced. */
+  public @Nullable Terminal findFence(long historyNumber) throws IOException {
+    return StoredHistory.readHistory(context, historyNumber).findFence();
   }
 
   /** Adds a run to the list of {@code history}, or fails with the reason {@code FENCED}. */

@@ -47,8 +47,8 @@ record Histories(ArchiveContext context) {
     }
     probeStore();
     if (newest != null) {
-      newest.fenceHistory();
-    }
+ newest.fenceHistory(/* isRestore= */ false);
+ }
     return createHistory(
         newest,
         History.newBuilder().setClusterId(clusterId).addAllGroups(groups).setRequestId(requestId));
@@ -64,7 +64,7 @@ record Histories(ArchiveContext context) {
     probeStore();
     // A restore that cannot succeed must not stop a running cluster.
     planRestore(newest, until);
-    newest.fenceHistory();
+    newest.fenceHistory(/* isRestore= */ true);
     History plan = planRestore(newest, until);
     return createHistory(
         newest, plan.toBuilder().setRequestId(requestId).setAttributes(attributes));

@@ -58,8 +58,11 @@ record ObjectSequence(ArchiveContext context, String prefix) {
    *     writer that is closer to the store than the caller would stay ahead forever
    */
   void terminate(long firstSequence, @Nullable String stopRequestKey) throws IOException {
-    ArchiveObject terminal =
-        context.createObjectBuilder().setTerminal(Terminal.getDefaultInstance()).build();
+    terminate(firstSequence, stopRequestKey, Terminal.getDefaultInstance());
+  }
+
+  void terminate(long firstSequence, @Nullable String stopRequestKey, Terminal content) throws IOException {
+    ArchiveObject terminal = context.createObjectBuilder().setTerminal(content).build();
     End end = findEnd(firstSequence);
     if (end.isTerminated()) {
       return;

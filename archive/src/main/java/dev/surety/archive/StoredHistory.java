@@ -1,5 +1,7 @@
 package dev.surety.archive;
 
+import org.jspecify.annotations.Nullable;
+import dev.surety.archive.proto.Terminal;
 import dev.surety.archive.ArchiveContext.IoFunction;
 import dev.surety.archive.ObjectSequence.End;
 import dev.surety.archive.proto.ArchiveObject;
@@ -129,10 +131,19 @@ record StoredHistory(ArchiveContext context, History history) {
   }
 
   /** Afterwards no upload, join or further deletion can succeed in this history. */
-  void fenceHistory() throws IOException {
-    getRetentionList().terminate(1, null);
+  void fenceHistory(boolean isRestore) throws IOException {
+    getRetentionList().terminate(1, null, Terminal.newBuilder().setByRestore(isRestore).build());
     getRunList().terminate(1, null);
     fenceRuns(listRunNumbers());
+  }
+
+  @Nullable Terminal findFence() throws IOException {
+    End end = getRetentionList().findEnd(1);
+    return end.isTerminated()
+        ? context
+            .readObject(getRetentionList().getKey(end.lastSequence() + 1), ContentCase.TERMINAL)
+            .getTerminal()
+        : null;
   }
 
   void fenceRuns(List<Long> runs) throws IOException {

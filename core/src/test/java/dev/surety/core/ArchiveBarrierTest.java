@@ -1,5 +1,8 @@
 package dev.surety.core;
 
+import dev.surety.protocol.ListObligationsRequest;
+import dev.surety.protocol.ReadOutcomesRequest;
+import dev.surety.protocol.BulkRequest;
 import static dev.surety.protocol.CallKind.CALL_KIND_CLEANUP;
 import static dev.surety.protocol.CallKind.CALL_KIND_LOOKUP;
 import static dev.surety.protocol.CallKind.CALL_KIND_PREPARE;
@@ -90,6 +93,8 @@ class ArchiveBarrierTest extends EffectTestBase {
     fixture.uploadLog();
     assertThat(fixture.calls).extracting(call -> call.kind()).containsExactly(CALL_KIND_PREPARE);
     fixture.uploadLog();
+    assertThat(countCalls(CALL_KIND_SEND)).isOne();
+    fixture.uploadLog(); // The read waits for it.
     assertThat(getState("s")).isEqualTo(FULFILLED);
   }
 
@@ -100,7 +105,7 @@ class ArchiveBarrierTest extends EffectTestBase {
     recordObligation("s");
     fixture.uploadLog();
     advanceSeconds(5);
-    assertThat(getState("s")).isEqualTo(FULFILLED);
+    assertThat(getStatistics().getCounts().getFulfilledCount()).isOne();
     assertThat(countCalls(CALL_KIND_CLEANUP)).isZero();
 
     fixture.uploadLog();
@@ -261,6 +266,42 @@ class ArchiveBarrierTest extends EffectTestBase {
 
     fixture.uploadLog();
     assertThat(responses).singleElement().matches(each -> each.getObligation().hasSettled());
+  }
+
+  @Test
+  void delaysTheReadsOfAFulfilmentButNotTheListOfOpenObligations() {
+    startWithStalledArchive(KEYS, EVIDENCE_KIND_APPLIED);
+    recordObligation("s");
+    fixture.uploadLog();
+
+    List<PartitionResponse> reads = startRequest(createRead("s"));
+    List<PartitionResponse> feeds =
+        startRequest(
+            PartitionRequest.newBuilder().setReadOutcomes(ReadOutcomesRequest.newBuilder().setLimit(9)));
+    assertThat(reads).isEmpty();
+    assertThat(feeds).isEmpty();
+    assertThat(
+            startRequest(
+                PartitionRequest.newBuilder()
+                    .setListObligations(ListObligationsRequest.newBuilder().setLimit(9))))
+        .hasSize(1);
+
+    fixture.uploadLog();
+    assertThat(reads).singleElement().matches(each -> each.getObligation().hasSettled());
+    assertThat(feeds).hasSize(1);
+  }
+
+  /** The reply to a processor's pause or removal waits for this request. */
+  @Test
+  void restoredClusterReportsItsConfigurationBeforeTheConfirmation() {
+    startPartition(KEYS, EVIDENCE_KIND_APPLIED, EVIDENCE_KIND_ABSENT);
+    fixture.configure(next -> next.setArchive(BARRIER.toBuilder().setAwaitsConfirmation(true)));
+
+    List<PartitionResponse> responses =
+        startRequest(PartitionRequest.newBuilder().setBulk(BulkRequest.getDefaultInstance()));
+    fixture.uploadLog();
+
+    assertThat(responses).singleElement().matches(PartitionResponse::hasBulk);
   }
 
   @Test

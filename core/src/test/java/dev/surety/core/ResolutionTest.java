@@ -1,5 +1,6 @@
 package dev.surety.core;
 
+import dev.surety.protocol.Contract;
 import static dev.surety.protocol.CallKind.CALL_KIND_LOOKUP;
 import static dev.surety.protocol.CallKind.CALL_KIND_SEND;
 import static dev.surety.protocol.Cause.CAUSE_CANCELLED;
@@ -103,6 +104,29 @@ class ResolutionTest extends EffectTestBase {
 
     assertThat(countCalls(CallKind.CALL_KIND_SEND)).isOne();
     assertThat(getState("s")).isEqualTo("expired/cancelled");
+  }
+
+  /** The send takes effect during the wait, and its reply proves nothing. */
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void refusesADenialThatArrivesDuringASend(boolean hasLifetime) {
+    Contract.Builder contract = Contract.newBuilder().setKeyRetentionMs(3_600_000);
+    startPartition(
+        (hasLifetime ? contract.setRequestLifetimeMs(2_000) : contract).build(),
+        EVIDENCE_KIND_UNKNOWN,
+        EVIDENCE_KIND_UNKNOWN);
+    fixture.stallsCall = call -> true;
+    recordObligation("s");
+
+    resolveDoubt(EXPIRY);
+    advanceSeconds(1);
+    fixture.finishStalledCalls();
+    advanceSeconds(10);
+    assertThat(responseCodes).containsExactly(ERROR_CODE_CONFLICT);
+
+    resolveDoubt(EXPIRY);
+    assertThat(getState("s")).isEqualTo("expired/cancelled");
+    assertThat(countCalls(CALL_KIND_SEND)).isOne();
   }
 
   @Test

@@ -615,7 +615,7 @@ class RestoreDecisionTest extends RestoreTestBase {
   }
 
   @Test
-  void resubmitRestartsAChainOfOutcomes() {
+  void eachReactionInAChainOfOutcomesNeedsItsOwnDenial() {
     deployVersion(1, "order", OUTCOME_TYPE);
     code =
         (event, output) -> {
@@ -629,8 +629,108 @@ class RestoreDecisionTest extends RestoreTestBase {
     resolveSelection(DENIAL);
     runAction(BULK_ACTION_RESUBMIT);
     runWorker();
+    assertThat(listSentKeys()).hasSize(1);
+
+    repeatBulkSteps();
 
     assertThat(listSentKeys()).hasSize(3).doesNotHaveDuplicates();
+  }
+
+  /** The lost history got the same decline, and has sent the refund under another key. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reactionToTheDeclineOfACopyOrRerunIsWithheld(boolean isRerun) {
+    deployVersion(1, "order", OUTCOME_TYPE);
+    code =
+        (event, output) -> {
+          if (event.getType().equals("order")) {
+            output.addObligations(createObligation("shipment"));
+          } else if (event.getData().toStringUtf8().contains("declined")) {
+            output.addObligations(createObligation("refund"));
+          }
+        };
+    withholdEvents("order1");
+    fixture.provider =
+        call ->
+            call.obligation().getRequest().getTarget().equals("shipment")
+                ? EvidenceKind.EVIDENCE_KIND_DECLINED
+                : answerCall(call);
+
+    denyObligation(FIRST);
+    if (isRerun) {
+      deployVersion(2, "order", OUTCOME_TYPE);
+    }
+    assertThat(runAction(isRerun ? BULK_ACTION_RERUN : BULK_ACTION_RESUBMIT)).contains("");
+    resumeProvider();
+
+    assertThat(listCauses()).contains(Cause.CAUSE_DECLINED);
+    assertThat(appliedSends).isEmpty();
+    assertThat(getCounts().getWithheldCount()).isOne();
+  }
+
+  @Test
+  void bulkResubmitOmitsWorkBehindAnOpenObligationOfItsLane() {
+    startHistory(KEYS_AND_LOOKUP);
+    recordInOneLane();
+    processEvents("order1");
+    appendEvents("order2");
+    recordRestore();
+    runWorker();
+    fixture.advanceTime(Duration.ofSeconds(30));
+    assertThat(resolveSelection(DENIAL)).containsExactly("");
+
+    assertThat(runAction(BULK_ACTION_RESUBMIT)).containsExactly("behind_earlier");
+    resumeProvider();
+    assertThat(runAction(BULK_ACTION_RESUBMIT))
+        .containsExactly("predates_restore", "behind_earlier");
+    repeatBulkSteps();
+
+    assertThat(appliedSends)
+        .map(call -> call.obligation().getRequest().getTag())
+        .containsExactly("order1", "order2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 500})
+  void bulkResubmitOmitsOnlyTheLaneOfAnUndecidedObligation(int pageSize) {
+    code =
+        (event, output) ->
+            output.addObligations(createObligation(event.getId().equals("order3") ? "b" : "a"));
+    withholdEvents("order1", "order2", "order3");
+    List<Long> offsets = listOffsets(ObligationFilter.OBLIGATION_FILTER_WITHHELD);
+    offsets.subList(1, 3).forEach(this::denyObligation);
+
+    assertThat(sendPages(createBulkRequest(BULK_ACTION_RESUBMIT).setLimit(pageSize)))
+        .containsExactly("predates_restore", "behind_earlier", "");
+
+    denyObligation(offsets.getFirst());
+    for (boolean isDryRun : List.of(true, false)) {
+      assertThat(
+              sendPages(
+                  createBulkRequest(BULK_ACTION_RESUBMIT).setLimit(pageSize).setDryRun(isDryRun)))
+          .containsExactly("", "");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void copyOfWithheldWorkKeepsItsDeadline(boolean isBulk) {
+    code = (event, output) -> output.addObligations(createObligation("t").setTtlMs(60_000));
+    withholdEvents("order1");
+    denyObligation(FIRST);
+    fixture.permitsAvailable = false;
+    if (isBulk) {
+      runAction(BULK_ACTION_RESUBMIT);
+    } else {
+      resubmitObligation(FIRST);
+    }
+
+    long deadlineMs = getObligation(FIRST).getRecorded().getExpiresAtMs();
+    fixture.advanceTime(Duration.ofMillis(deadlineMs + 1_000 - fixture.getWallMs()));
+    resumeProvider();
+
+    assertThat(appliedSends).isEmpty();
+    assertThat(listCauses()).endsWith(Cause.CAUSE_DEADLINE);
   }
 
   @Test
@@ -716,6 +816,10 @@ class RestoreDecisionTest extends RestoreTestBase {
             output.addObligations(createObligation("refund"));
           }
         };
+  }
+
+  private void recordInOneLane() {
+    code = (event, output) -> output.addObligations(createObligation("t").setTag(event.getId()));
   }
 
   private void repeatBulkSteps() {

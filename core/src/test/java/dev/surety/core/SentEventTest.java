@@ -1,5 +1,10 @@
 package dev.surety.core;
 
+import dev.surety.protocol.BulkAction;
+import dev.surety.protocol.Outcome;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -192,6 +197,74 @@ class SentEventTest extends OperatorTestBase {
 
     assertThat(getFailure().getError()).contains("A sent event can have no TTL");
     assertThat(listReceived()).isEmpty();
+  }
+
+  /** The target's partition continues from an older copy than the sender's. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 3})
+  void withholdsTheFulfilledEventsThatARecoveryTookFromTheTarget(int keptCount) {
+    PartitionFixture sender = fixture;
+    var oldTarget = new PartitionFixture(PartitionFixture.KEYS_ONLY);
+    var newTarget = new PartitionFixture(PartitionFixture.KEYS_ONLY);
+    List<PartitionFixture> targets = new ArrayList<>(List.of(oldTarget, newTarget));
+    oldTarget.workerResponds = false;
+    newTarget.workerResponds = false;
+    sender.remoteLeader =
+        request -> targets.stream().map(each -> each.send(request.toBuilder())).toList().getFirst();
+    code =
+        (event, output) -> {
+          if (event.getType().equals("order")) {
+            output.addObligations(createSend(TARGET, "usage", Integer.parseInt(event.getId().substring(5))));
+          }
+        };
+    for (int index = 0; index < 3; index++) {
+      if (index == keptCount) {
+        targets.remove(oldTarget);
+      }
+      appendEvents("order" + index);
+      runWorker();
+    }
+    appendEvents("order3");
+
+    targets.clear();
+    targets.add(oldTarget);
+    recordRestore(oldTarget);
+ recordRestore(sender);
+    runWorker();
+
+    
+    assertThat(sendPages(createBulkRequest(BulkAction.BULK_ACTION_RESOLVE).setFinding(RestoreTestBase.DENIAL)))
+        .hasSize(4 - keptCount)
+        .containsOnly("");
+    assertThat(runAction(BulkAction.BULK_ACTION_RESUBMIT)).containsOnly("");
+    runWorker();
+    var counts = sender.getStatistics().getProvidersOrThrow(SentEvents.PROVIDER_NAME).getCounts();
+    assertThat(counts.getWithheldCount() + counts.getDeniedCount() + counts.getOutcomeUnknownCount()).isZero();
+    fixture = oldTarget;
+    assertThat(listReceived())
+        .extracting(event -> event.getData().toStringUtf8())
+        .containsExactly("0", "1", "2", "3");
+  }
+
+  @Test
+  void secondRecoveryCountsADeniedEventAsWithheldAgain() {
+    sendOnOrder(1);
+    appendEvents("order1");
+    recordRestore(fixture);
+    runWorker();
+    sendPages(createBulkRequest(BulkAction.BULK_ACTION_RESOLVE).setFinding(RestoreTestBase.DENIAL));
+
+    recordRestore(fixture);
+
+    var counts = fixture.getStatistics().getProvidersOrThrow(SentEvents.PROVIDER_NAME).getCounts();
+    assertThat(List.of(counts.getWithheldCount(), counts.getDeniedCount())).containsExactly(1L, 0L);
+  }
+
+  private static void recordRestore(PartitionFixture restored) {
+    restored.partition.stopLeading();
+    restored.configure(next -> next.setRecoveryCount(next.getRecoveryCount() + 1));
+    restored.deliveries.clear();
+    restored.restart();
   }
 
   private void sendWithoutAnswer() {

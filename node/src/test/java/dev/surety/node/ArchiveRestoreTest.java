@@ -1,5 +1,9 @@
 package dev.surety.node;
 
+import dev.surety.protocol.Event;
+import dev.surety.protocol.AppendRequest;
+import dev.surety.protocol.PartitionResponse;
+import dev.surety.protocol.PartitionRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -145,9 +149,80 @@ class ArchiveRestoreTest {
     restoreCluster("a");
 
     takeFailure(old, "fenced");
-    old.startNode("a");
-    takeFailure(old, "fenced");
+    assertThatThrownBy(() -> old.startNode("a")).hasMessageContaining("fenced");
     cluster.checkEvents("a");
+  }
+
+  @Test
+  void acknowledgesNoAppendBeforeItLearnsOfAFence() throws Exception {
+    startArchived("a");
+    cluster.stopAll();
+    TestCluster old = cluster;
+    restoreCluster("a");
+
+    old.startNode("a");
+    PartitionResponse response =
+        old.runRequest(
+            "a",
+            PartitionRequest.newBuilder()
+                .setStream("late")
+                .setAppend(
+                    AppendRequest.newBuilder().addEvents(Event.newBuilder().setId("1").setType("t"))));
+
+    takeFailure(old, "fenced");
+    assertThat(response.hasAppend()).isFalse();
+  }
+
+  @Test
+  void startsAgainAfterALaterProcessOfTheNodeHasFencedIt() throws Exception {
+    startArchived("a");
+    try (Archive archive = Archive.openArchive(url)) {
+      History history = Objects.requireNonNull(archive.findNewestHistory());
+      archive.fenceEarlierRuns(history, archive.joinHistory(history, "a"));
+    }
+    takeFailure(cluster, "fenced");
+
+    startNodes(new String[] {"a"});
+    appendArchivedEvents();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void inheritsTheLossOfAnEarlierRestoreUntilItIsConfirmed(boolean isConfirmed) throws Exception {
+    startArchived("a");
+    cluster.stopAll();
+    restoreCluster(new String[] {"a"}, "--restore-until=" + Instant.now());
+    waitUntilActive();
+    if (isConfirmed) {
+      callAdmin(AdminClient::confirmHistoryLost);
+    }
+    cluster.stopAll();
+
+    restoreCluster("a");
+
+    assertThat(getMetadata().getArchiveRestore().getLossReason().isEmpty()).isEqualTo(isConfirmed);
+    assertThat(getMetadata().getConfiguration().getLossyRecoveryCount())
+        .isEqualTo(isConfirmed ? 1 : 2);
+  }
+
+  /** The first upload after an outage has only the oldest entries of the backlog. */
+  @Test
+  void datesACutByItsLastEntryAndNotByItsUpload() throws Exception {
+    startArchived("a");
+    int featureVersion = getMetadata().getConfiguration().getFeatureVersion();
+    cluster.stopAll();
+    Instant entryTime = Instant.ofEpochMilli(System.currentTimeMillis() - 100_000);
+    try (Archive archive = Archive.openArchive(url)) {
+      addForeignEntry(
+          archive,
+          CommandBatch.newBuilder()
+              .setFeatureVersion(featureVersion)
+              .setTimeMs(entryTime.toEpochMilli()));
+    }
+
+    restoreCluster("a");
+
+    assertThat(listEndTimes()).contains(entryTime);
   }
 
   @Test
@@ -416,6 +491,7 @@ class ArchiveRestoreTest {
     cluster.runScript("rm -r witnesses");
     cluster.startNode("a");
     takeFailure(cluster, "from before `surety archive disable`");
+    assertThatThrownBy(() -> cluster.startNode("a")).hasMessageContaining("obsolete");
 
     startNodes(new String[] {"a"}, "--restore");
     waitUntilActive();

@@ -149,6 +149,8 @@ public enum Rule {
   CONFIRMED_ABSENCE(2),
   /** Only a dismissal, and no second outcome_unknown, takes an unknown outcome off the list. */
   DISMISSALS(3),
+  /** The outcome of a copy or rerun descends from its original, and withheld work keeps its deadline. */
+  RESTORED_COPIES(4),
   /** A note identifies its obligation, says what it changes, and enters the outcome feed. */
   REPORTED_FINDINGS(3),
   /** A resubmit and a finding consider every copy of an obligation. */
@@ -163,8 +165,12 @@ public enum Rule {
 
   // Recoveries.
 
+  /** Reads of a fulfilled outcome wait for the archive too. */
+  ARCHIVED_FULFILMENTS(4),
   /** A partition records the fingerprints of each account's secrets. */
   CREDENTIAL_HISTORY(2),
+  /** A sender records its last delivered events, and lists those that a recovery took from their target. */
+  CHECKED_SENT_EVENTS(4),
   /** The metadata records the recovery after which a provider was last resumed. */
   RECORDED_RESUME(2),
   /** A partition records the provider and processor versions from which a recovery continued. */

@@ -1,5 +1,12 @@
 package dev.surety.archive.store;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import java.util.Set;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.FileAttribute;
+import java.nio.file.FileSystemException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -27,6 +34,11 @@ public final class DirectoryStore implements ObjectStore {
   private static final Duration WRITE_GRACE_PERIOD = Duration.ofSeconds(5);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
   private static final int MAX_LINK_ATTEMPT_COUNT = 10;
+  private static final Logger LOG = LoggerFactory.getLogger(DirectoryStore.class);
+
+  /** The objects hold every event. Nodes with different user ids share them through the group. */
+  private static final FileAttribute<?> FILE_PERMISSIONS =
+      PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-rw----"));
 
   private final Path root;
   private final Path temporaryDirectory;
@@ -43,7 +55,7 @@ public final class DirectoryStore implements ObjectStore {
     prepareRoot();
     Path temporaryFile = temporaryDirectory.resolve(UUID.randomUUID().toString());
     try {
-      syncPath(Files.write(temporaryFile, content));
+      syncPath(Files.write(Files.createFile(temporaryFile, FILE_PERMISSIONS), content));
       boolean isCreated = linkFile(file, temporaryFile);
       // Also for an existing file or directory, whose creator may not have synced it yet.
       syncAncestors(file);
@@ -66,6 +78,7 @@ public final class DirectoryStore implements ObjectStore {
       existingAncestor = getParent(existingAncestor);
     }
     Files.createDirectories(temporaryDirectory);
+    denyOtherUsers();
     for (Path path = root; !path.equals(existingAncestor); path = getParent(path)) {
       syncPath(getParent(path));
     }
@@ -81,6 +94,18 @@ public final class DirectoryStore implements ObjectStore {
       }
     }
     isPrepared.set(true);
+  }
+
+  /** Also protects the files of earlier releases, which have the default permissions. */
+  private void denyOtherUsers() throws IOException {
+    Set<PosixFilePermission> permissions = Files.getPosixFilePermissions(root);
+    if (permissions.removeAll(PosixFilePermissions.fromString("------rwx"))) {
+      try {
+        Files.setPosixFilePermissions(root, permissions);
+      } catch (FileSystemException e) {
+        LOG.warn("Every user can enter {}, and only its owner can change that: {}", root, e.toString());
+      }
+    }
   }
 
   /** First gives the writers of the current temporary files time to finish. */

@@ -1,5 +1,6 @@
 package dev.surety.archive.store;
 
+import java.nio.file.attribute.PosixFilePermissions;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -31,6 +32,19 @@ class DirectoryStoreTest extends ObjectStoreContract {
     Files.move(directory.resolve("archive"), directory.resolve("moved"));
     assertThatThrownBy(() -> store.putIfAbsent("a/c", new byte[1])).isInstanceOf(IOException.class);
     assertThat(directory.resolve("archive")).doesNotExist();
+  }
+
+  @Test
+  void deniesOtherUsersItsRootAndItsFiles() throws IOException {
+    Path root = Files.createDirectories(directory.resolve("shared"));
+    Files.setPosixFilePermissions(root, PosixFilePermissions.fromString("rwxrwxr-x"));
+
+    ObjectStores.openStore(root.toString()).putIfAbsent("a/b", new byte[1]);
+
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(root)))
+        .isEqualTo("rwxrwx---");
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(root.resolve("a/b"))))
+        .endsWith("---");
   }
 
   @Test

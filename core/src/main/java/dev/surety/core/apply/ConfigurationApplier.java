@@ -95,7 +95,7 @@ public final class ConfigurationApplier {
     boolean losesHistory =
         RestorePolicy.getLossyCount(configuration) > RestorePolicy.getLossyCount(old);
     if (losesHistory) {
-      WithheldIndex.voidDenials(state);
+      WithheldIndex.voidDenials(state, configuration);
     }
     if (Rule.OBLIGATION_INDEXES.holdsAt(configuration.getFeatureVersion())
         && (losesHistory || !state.hasCommitted(Rule.OBLIGATION_INDEXES))) {

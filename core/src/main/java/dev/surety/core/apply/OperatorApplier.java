@@ -1,5 +1,6 @@
 package dev.surety.core.apply;
 
+import dev.surety.core.record.RecordEvents;
 import dev.surety.core.checkpoint.FailureDecisions;
 import dev.surety.core.effect.Contracts;
 import dev.surety.core.effect.EffectRules;
@@ -309,7 +310,17 @@ final class OperatorApplier {
       copy.setTraceparent(first.getTraceparent()).setTracestate(first.getTracestate());
     }
 
-    long newOffset = ObligationWriter.recordObligation(stream, copy, stream.nowMs, source);
+    long sourceTimeMs = stream.nowMs;
+    if (original.getRestoreMark().getWithheld() && stream.state.isApplying(Rule.RESTORED_COPIES)) {
+      if (original.hasExpiresAtMs()
+          && (request.getKeepsDeadline() || original.getExpiresAtMs() > stream.now.earliestMs())) {
+        copy.setExpiresAtMs(original.getExpiresAtMs());
+      }
+      if (SentEvents.isProvider(original.getRequest().getProvider())) {
+        sourceTimeMs = getSourceTimeMs(record); // The TTLs in its target count from it.
+      }
+    }
+    long newOffset = ObligationWriter.recordObligation(stream, copy, sourceTimeMs, source);
     stream.replaceRecord(
         offset,
         record.toBuilder()
@@ -317,6 +328,13 @@ final class OperatorApplier {
                 record.getObligationRecorded().toBuilder().setResubmittedAsOffset(newOffset)));
     OutcomeResolutions.finishManualResolution(stream, offset, original.getRequest().getProvider());
     return new CommandResult.Applied(List.of(newOffset));
+  }
+
+  private long getSourceTimeMs(StreamRecord obligation) {
+    long sourceOffset = obligation.getObligationRecorded().getSourceOffset();
+    return stream.state.log.isTrimmed(stream.keys, sourceOffset)
+        ? obligation.getTimeMs()
+        : RecordEvents.getTimeMs(stream.state.log.getStoredRecord(stream.keys, sourceOffset));
   }
 
   private CommandResult releaseParkedEvent(ParkedEvent event, boolean skip) {

@@ -1,5 +1,6 @@
 package dev.surety.core.apply;
 
+import dev.surety.core.obligation.SentPositions;
 import com.google.protobuf.ByteString;
 import dev.surety.core.checkpoint.CheckpointApplier;
 import dev.surety.core.checkpoint.FailureApplier;
@@ -207,6 +208,7 @@ public final class StateMachine {
               : appends.applyAppend(stream, command.getAppend());
       case SETTLE_SENT_EVENTS ->
           SentEventApplier.applySettle(stream, command.getSettleSentEvents());
+      case CHECK_SENT_EVENT -> SentPositions.applyCheck(stream, command.getCheckSentEvent());
       case COUNT_LOST_DELIVERIES -> {
         RolloutCounters.countLostDeliveries(stream, command.getCountLostDeliveries());
         yield CommandResult.APPLIED;

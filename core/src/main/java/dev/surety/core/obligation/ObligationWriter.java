@@ -54,7 +54,7 @@ public final class ObligationWriter {
         .formatted(request.getProvider(), names);
   }
 
-  /** Appends the obligation to its stream and its lane, and returns its offset. */
+  /** Appends the obligation to its stream and its lane, and returns its offset. A deadline in {@code recorded} replaces the TTL. */
   public static long recordObligation(
       StreamWriter stream,
       ObligationRecorded.Builder recorded,
@@ -82,11 +82,14 @@ public final class ObligationWriter {
       SentEventApplier.prepareObligation(stream, recorded, open, source);
     }
     long ttlMs = getTtlMs(stream, request);
-    if (ttlMs >= 0) {
+    if (recorded.hasExpiresAtMs()) {
+      open.setExpiresAtMs(recorded.getExpiresAtMs());
+    } else if (ttlMs >= 0) {
       long expiresAtMs = Math.min(sourceTimeMs + ttlMs, InputValidator.MAX_TIME_MS);
       recorded.setExpiresAtMs(expiresAtMs);
       open.setExpiresAtMs(expiresAtMs);
     }
+    CopyOrigins.recordOrigin(stream, recorded);
     boolean followsPolicy = stream.state.isApplying(Rule.WITHHELD_WORK);
     StreamRecord record =
         (followsPolicy
@@ -156,6 +159,11 @@ public final class ObligationWriter {
         && outcome.getKind() == OutcomeKind.OUTCOME_KIND_FULFILLED
         && wasRepeatable(stream, obligation)) {
       stream.delayReadsUntilArchived();
+    } else if (stream.state.hasBarrier()
+        && stream.state.isApplying(Rule.ARCHIVED_FULFILMENTS)
+        && !SentEvents.isProvider(obligation.getProvider())) {
+      // After a restore, the provider may be unable to prove the effect again.
+      stream.delayOutcomeReadsUntilArchived();
     }
     stream.addOpenObligationCount(-1);
     StreamRecord record = stream.state.log.getStoredRecord(stream.keys, offset);
@@ -174,7 +182,7 @@ public final class ObligationWriter {
             .setHistory(obligation.getHistory());
     StreamRecord.Builder settledRecord =
         stream.state.isApplying(Rule.WITHHELD_WORK)
-            ? stream.createDescendant(record)
+            ? stream.createDescendant(record).setRecoveryCount(CopyOrigins.getOutcomeRecoveryCount(record))
             : RestoreRecords.createSettledRecord(stream, record, obligation, outcome);
     if (stream.state.isApplying(Rule.SOURCE_EVENTS)) {
       settled
@@ -191,10 +199,9 @@ public final class ObligationWriter {
                 .setTimeMs(getOutcomeTimeMs(stream, obligation))
                 .setObligationSettled(settled)
                 .build());
-    stream.replaceRecord(
-        offset,
-        record.toBuilder()
-            .setObligationRecorded(recorded.toBuilder().setSettledOffset(settledOffset)));
+    ObligationRecorded.Builder finished = recorded.toBuilder().setSettledOffset(settledOffset);
+    SentPositions.recordOutcome(stream, offset, finished, outcome);
+    stream.replaceRecord(offset, record.toBuilder().setObligationRecorded(finished));
     releaseSupersedeKey(stream, offset, recorded);
     if (obligation.getWithheld()) {
       WithheldIndex.recordOutcome(stream, offset, obligation, outcome);

@@ -104,9 +104,10 @@ public final class OutcomeResolutions {
     boolean isProven = isProof(recorded);
     for (StreamRecord note : notes) {
       Outcome finding = note.getObligationNote().getFinding();
+      isProven &= !isRetraction(note);
       // Unversioned entries accepted an operator's finding against a proof.
-      if (classifyNote(known, finding) != NoteKind.NOTE_KIND_CONFIRMATION
-          && (isProof(finding) || !isProven)) {
+      if (isRetraction(note) || (classifyNote(known, finding) != NoteKind.NOTE_KIND_CONFIRMATION
+          && (isProof(finding) || !isProven))) {
         effective = note;
         known = finding;
       }
@@ -184,6 +185,26 @@ public final class OutcomeResolutions {
     }
   }
 
+  /** Records that a proof no longer holds. {@code finding} must be outcome_unknown. */
+  static void retractOutcome(StreamWriter stream, long offset, Outcome finding) {
+    StreamRecord.Builder record = stream.state.log.getRecord(stream.keys, offset).toBuilder();
+    ObligationNote.Builder note =
+        ObligationNote.newBuilder()
+            .setObligationOffset(offset)
+            .setFinding(finding)
+            .setKind(NoteKind.NOTE_KIND_CORRECTION);
+    addToFeed(stream, record.getObligationRecorded(), finding);
+    long noteOffset = appendDescribedNote(stream, record.build(), note);
+    record.getObligationRecordedBuilder().addNoteOffsets(noteOffset);
+    stream.replaceRecord(offset, record);
+    requireManualResolution(stream, offset, record.getObligationRecorded().getRequest().getProvider());
+  }
+
+  private static boolean isRetraction(StreamRecord note) {
+    return note.getObligationNote().getKind() == NoteKind.NOTE_KIND_CORRECTION
+        && note.getObligationNote().getFinding().getCause() == Cause.CAUSE_OUTCOME_UNKNOWN;
+  }
+
   /** Completes and appends {@code note}, adds it to the outcome feed, and returns its offset. */
   private static long reportFinding(
       StreamWriter stream, StreamRecord obligation, ObligationNote.Builder note) {
@@ -200,18 +221,19 @@ public final class OutcomeResolutions {
       note.setKind(NoteKind.NOTE_KIND_DENIAL);
     }
     if (note.getKind() != NoteKind.NOTE_KIND_CONFIRMATION) {
-      List<Cause> earlierCauses =
-          listFindings(stream, recorded).stream().map(Outcome::getCause).distinct().toList();
-      stream
-          .state
-          .getOutcomeLog()
-          .appendFinding(
-              stream.keys.getStream(),
-              settled.toBuilder().setOutcome(note.getFinding()).build(),
-              earlierCauses,
-              stream.nowMs);
+      addToFeed(stream, recorded, note.getFinding());
     }
     return appendDescribedNote(stream, obligation, note);
+  }
+
+  private static void addToFeed(StreamWriter stream, ObligationRecorded recorded, Outcome finding) {
+    List<Cause> earlierCauses =
+        listFindings(stream, recorded).stream().map(Outcome::getCause).distinct().toList();
+    stream.state.getOutcomeLog().appendFinding(
+              stream.keys.getStream(),
+              getSettled(stream, recorded).toBuilder().setOutcome(finding).build(),
+              earlierCauses,
+              stream.nowMs);
   }
 
   /** Tells the processors of a denial, once an operator has decided against a resubmit. */
@@ -242,7 +264,7 @@ public final class OutcomeResolutions {
     // A lost history may have followed up the same obligation, so the note descends from it.
     return stream.appendRecord(
         ObligationWriter.inheritTrace(
-                stream, stream.createRecord(obligation.getRecoveryCount()), recorded)
+                stream, stream.createRecord(CopyOrigins.getOutcomeRecoveryCount(obligation)), recorded)
             .setObligationNote(note)
             .build());
   }
@@ -323,8 +345,12 @@ public final class OutcomeResolutions {
 
   private static List<Outcome> listFindings(StreamWriter stream, ObligationRecorded recorded) {
     List<Outcome> findings = new ArrayList<>(List.of(getSettled(stream, recorded).getOutcome()));
-    listNotes(stream, recorded)
-        .forEach(note -> findings.add(note.getObligationNote().getFinding()));
+    for (StreamRecord note : listNotes(stream, recorded)) {
+      if (isRetraction(note)) {
+        findings.clear();
+      }
+      findings.add(note.getObligationNote().getFinding());
+    }
     return findings;
   }
 

@@ -1,5 +1,8 @@
 package dev.surety.core.obligation;
 
+import dev.surety.protocol.ClusterConfiguration;
+import dev.surety.protocol.SentEvents;
+import java.util.List;
 import dev.surety.core.effect.EffectRules;
 import dev.surety.core.restore.RestorePolicy;
 import dev.surety.core.state.PartitionState;
@@ -28,8 +31,13 @@ public final class WithheldIndex {
   private WithheldIndex() {}
 
   /** A denial does not cover what a history that was lost after it has done. */
-  public static void voidDenials(PartitionState state) {
-    for (ProviderDefinition provider : state.getConfiguration().getProvidersList()) {
+  public static void voidDenials(PartitionState state, ClusterConfiguration next) {
+    // The entry that raises the feature version has the old one, but no old release applies it.
+    List<ProviderDefinition> providers =
+        Rule.CHECKED_SENT_EVENTS.holdsAt(next.getFeatureVersion())
+            ? SentEvents.listProviders(state.getConfiguration())
+            : state.getConfiguration().getProvidersList();
+    for (ProviderDefinition provider : providers) {
       ProviderCounts.Builder counts = state.editCounts(provider.getName());
       counts.setWithheldCount(counts.getWithheldCount() + counts.getDeniedCount());
       counts.clearDeniedCount();

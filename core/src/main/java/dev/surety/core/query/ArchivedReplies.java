@@ -1,5 +1,6 @@
 package dev.surety.core.query;
 
+import dev.surety.protocol.BulkAction;
 import dev.surety.core.leader.LeaderContext;
 import dev.surety.core.state.PartitionState;
 import dev.surety.core.state.StreamKeys;
@@ -10,8 +11,7 @@ import java.util.function.Consumer;
 
 /**
  * Delays the replies that a restore from the archive could contradict: those to an operator's
- * change or to sent events, and reads that can show an outcome other than fulfilled or the result
- * of a repeatable call.
+ * change or to sent events, and reads that can show an outcome.
  */
 final class ArchivedReplies {
   static final PartitionResponse UNCONFIRMED =
@@ -34,7 +34,13 @@ final class ArchivedReplies {
 
   private ArchivedReplies() {}
 
-  static boolean isOperatorChange(PartitionRequest request) {
+  /** A bulk request without an action only waits for a configuration that is already committed. */
+  static boolean requiresConfirmation(PartitionRequest request) {
+    return isOperatorChange(request)
+        && !(request.hasBulk() && request.getBulk().getAction() == BulkAction.BULK_ACTION_NONE);
+  }
+
+  private static boolean isOperatorChange(PartitionRequest request) {
     return request.hasOperator()
         || request.hasErase()
         || (request.hasBulk() && !request.getBulk().getDryRun());
@@ -74,8 +80,12 @@ final class ArchivedReplies {
     if (isOperatorChange(request) || request.getAppend().hasSent()) {
       return state.getAppliedIndex();
     }
-    return request.getStream().isEmpty()
-        ? state.getArchive().getUnfulfilledIndex()
-        : state.getHead(new StreamKeys(request.getStream())).getUnfulfilledIndex();
+    if (!request.getStream().isEmpty()) {
+      return state.getHead(new StreamKeys(request.getStream())).getUnfulfilledIndex();
+    }
+    // Of the reads of a whole partition, only the feed shows fulfilled outcomes.
+    return Math.max(
+        state.getArchive().getUnfulfilledIndex(),
+        request.hasReadOutcomes() ? state.getArchive().getOutcomeIndex() : 0);
   }
 }

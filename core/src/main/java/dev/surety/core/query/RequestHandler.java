@@ -95,7 +95,7 @@ public final class RequestHandler {
   }
 
   public void handleRequest(PartitionRequest request, Consumer<PartitionResponse> onReply) {
-    if (ArchivedReplies.isOperatorChange(request) && context.barrier().awaitsConfirmation()) {
+    if (ArchivedReplies.requiresConfirmation(request) && context.barrier().awaitsConfirmation()) {
       onReply.accept(ArchivedReplies.UNCONFIRMED);
       return;
     }

@@ -1,5 +1,9 @@
 package dev.surety.core.query;
 
+import dev.surety.protocol.Rule;
+import org.jspecify.annotations.Nullable;
+import java.util.Set;
+import java.util.List;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import dev.surety.core.leader.LeaderContext;
@@ -40,6 +44,10 @@ final class WithheldScanner {
 
   private static final int MAX_SCAN_COUNT = 2048;
 
+  /** The refusals of a resubmit that a later command of the operator can end. */
+  private static final Set<String> TEMPORARY_REFUSALS =
+      Set.of("predates_restore", "unknown_provider", "behind_earlier");
+
   private final LeaderContext context;
   private final PartitionState state;
   private final BulkRequest request;
@@ -47,6 +55,7 @@ final class WithheldScanner {
   private final BulkPage.Builder page;
   private final BiConsumer<BulkItem.Builder, OperatorRequest.Builder> onDecision;
   private long readBytes;
+  private @Nullable ResubmitOrder order;
 
   /**
    * @param onDecision gets each item of {@code page} that is not refused
@@ -68,8 +77,10 @@ final class WithheldScanner {
   void scanPage(StreamKeys scope) {
     if (request.getAction() == BulkAction.BULK_ACTION_CONFIRM_TIMERS) {
       scanTable(scope, Table.TIMERS, PendingTimer.parser(), this::visitTimer);
+    } else if (request.getAction() == BulkAction.BULK_ACTION_RESUBMIT) {
+      scanTable(scope, Table.WITHHELD, OffsetValue.parser(), entry -> visitResubmit(entry.key()));
     } else {
-      scanTable(scope, Table.WITHHELD, OffsetValue.parser(), entry -> visitObligation(entry.key()));
+      scanTable(scope, Table.WITHHELD, OffsetValue.parser(), entry -> visitResolve(entry.key()));
     }
   }
 
@@ -140,37 +151,115 @@ final class WithheldScanner {
     return mayFollowEarlierRecovery || RecordEvents.getTimeMs(source) >= policy.recoveredAtMs();
   }
 
-  private void visitObligation(Key key) {
+  private void visitResolve(Key key) {
     String stream = StreamKeys.parseStream(key);
     long offset = StreamKeys.parseOffset(key);
-    StreamRecord record = state.log.getRecord(new StreamKeys(stream), offset);
-    readBytes += record.getSerializedSize();
+    StreamRecord record = readRecord(key);
     ObligationRecorded recorded = record.getObligationRecorded();
-    boolean resubmits = request.getAction() == BulkAction.BULK_ACTION_RESUBMIT;
-    if (!Selectors.matchesObligation(request.getSelector(), stream, record)
-        || (!resubmits && state.getRestorePolicy().isDenied(recorded))) {
-      return;
-    }
-    BulkItem.Builder item =
-        page.addItemsBuilder().setStream(stream).setOffset(offset).setObligationOffset(offset);
-    item.setRefusal(
-        resubmits
-            ? findResubmitRefusal(stream, offset, recorded)
-            : findResolveRefusal(stream, recorded));
-    if (item.getRefusal().isEmpty()) {
-      OperatorRequest.Builder decision = OperatorRequest.newBuilder();
-      onDecision.accept(
-          item,
-          resubmits
-              ? decision.setResubmitOffset(offset)
-              : decision.setResolve(
+    if (Selectors.matchesObligation(request.getSelector(), stream, record)
+        && !state.getRestorePolicy().isDenied(recorded)) {
+      addItem(
+          key,
+          findResolveRefusal(stream, recorded),
+          OperatorRequest.newBuilder()
+              .setResolve(
                   ResolveDoubt.newBuilder().setOffset(offset).setOutcome(request.getFinding())));
+    }
+  }
+
+  private void visitResubmit(Key key) {
+    String stream = StreamKeys.parseStream(key);
+    if (order == null || !order.getKeys().getStream().equals(stream)) {
+      boolean startsPage = order == null;
+      order = new ResubmitOrder(state, stream);
+      if (startsPage) {
+        checkEarlierPages(order, key);
+      }
+    }
+    String refusal = checkResubmit(order, key, /* isInPage= */ true);
+    if (refusal != null) {
+      addItem(
+          key,
+          refusal,
+          OperatorRequest.newBuilder()
+              .setResubmitOffset(StreamKeys.parseOffset(key))
+              .setKeepsDeadline(state.hasCommitted(Rule.RESTORED_COPIES)));
+    }
+  }
+
+  /** Reads what the stream still lists before {@code firstKey}. The leader keeps no page's state. */
+  private void checkEarlierPages(ResubmitOrder lanes, Key firstKey) {
+    Key prefix = lanes.getKeys().createKey(Table.WITHHELD);
+    int count = 0;
+    for (Key next = prefix; next != null && next.compareTo(firstKey) < 0 && count < MAX_SCAN_COUNT; ) {
+      BufferedStore.Page<OffsetValue> entries =
+          state.scan(prefix, next, MAX_SCAN_COUNT / 4, OffsetValue.parser());
+      for (BufferedStore.Entry<OffsetValue> entry : entries.entries()) {
+        if (entry.key().compareTo(firstKey) < 0) {
+          checkResubmit(lanes, entry.key(), /* isInPage= */ false);
+          count++;
+        }
+      }
+      next = entries.nextKey();
+    }
+    // A dry run removes no item, so only there a long list does not mean that items were omitted.
+    if (count >= MAX_SCAN_COUNT && !request.getDryRun()) {
+      lanes.blockAllLanes();
+    }
+    readBytes = 0;
+  }
+
+  /**
+   * Returns the refusal of the obligation at {@code key}, or null if it is not selected. Blocks its
+   * lane if it stays listed, unless no later bulk resubmit will send it.
+   */
+  private @Nullable String checkResubmit(ResubmitOrder lanes, Key key, boolean isInPage) {
+    String stream = StreamKeys.parseStream(key);
+    long offset = StreamKeys.parseOffset(key);
+    StreamRecord record = readRecord(key);
+    ObligationRecorded recorded = record.getObligationRecorded();
+    String refusal = findResubmitRefusal(stream, offset, recorded);
+    if (refusal.isEmpty() && lanes.isBlocked(offset, recorded.getRequest())) {
+      refusal = "behind_earlier";
+    }
+    boolean isSelected = Selectors.matchesObligation(request.getSelector(), stream, record);
+    boolean isResubmitted = isSelected && (isInPage || request.getDryRun());
+    if (refusal.isEmpty() ? !isResubmitted : TEMPORARY_REFUSALS.contains(refusal)) {
+      lanes.blockLane(recorded.getRequest());
+    }
+    return isSelected ? refusal : null;
+  }
+
+  private StreamRecord readRecord(Key key) {
+    StreamRecord record =
+        state.log.getStoredRecord(
+            new StreamKeys(StreamKeys.parseStream(key)), StreamKeys.parseOffset(key));
+    readBytes += record.getSerializedSize();
+    return record;
+  }
+
+  private void addItem(Key key, String refusal, OperatorRequest.Builder decision) {
+    long offset = StreamKeys.parseOffset(key);
+    BulkItem.Builder item =
+        page.addItemsBuilder()
+            .setStream(StreamKeys.parseStream(key))
+            .setOffset(offset)
+            .setObligationOffset(offset)
+            .setRefusal(refusal);
+    if (refusal.isEmpty()) {
+      // The decision reads the payload too.
+      readBytes +=
+          state.log.getRecord(new StreamKeys(item.getStream()), offset).getSerializedSize();
+      onDecision.accept(item, decision);
     }
   }
 
   /** Findings, lookups and timers withhold more work, which the operator has not compared. */
   private String findResolveRefusal(String stream, ObligationRecorded recorded) {
-    StreamRecord outcome = state.log.getRecord(new StreamKeys(stream), recorded.getSettledOffset());
+    // A sent event that its target has lost is listed by a note.
+    long listingOffset =
+        recorded.hasDelivery() ? recorded.getNoteOffsets(0) : recorded.getSettledOffset();
+    StreamRecord outcome = state.log.getRecord(new StreamKeys(stream), listingOffset);
     if (request.hasListedAtMs() && outcome.getTimeMs() >= request.getListedAtMs()) {
       return "not_listed";
     }

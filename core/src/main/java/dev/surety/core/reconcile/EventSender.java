@@ -43,15 +43,22 @@ final class EventSender {
 
   private static final long MIN_BACKOFF_MS = 25;
   private static final long MAX_BACKOFF_MS = 2_000;
+  private static final long CHECK_POLL_INTERVAL_MS = 100;
 
   private final LeaderContext context;
   private final PartitionState state;
   private final LaneCache lanes;
+  private final SentEventChecker checker;
 
   EventSender(LeaderContext context, LaneCache lanes) {
     this.context = context;
     state = context.state();
     this.lanes = lanes;
+    checker = new SentEventChecker(context);
+  }
+
+  void followRecoveries() {
+    checker.followRecoveries();
   }
 
   void deliverLane(Lane lane, long offset, OpenObligation head) {
@@ -59,6 +66,9 @@ final class EventSender {
         head.getWithheld()
             ? RestorePolicy.getRemainingDelayMs(head, SentEvents.PROVIDER, context.getTimeRange())
             : 0;
+    if (checker.checkLane(lane.id.stream(), lane.id.target())) {
+      delayMs = Math.max(delayMs, CHECK_POLL_INTERVAL_MS);
+    }
     if (delayMs > 0) {
       lanes.scheduleWake(lane, context.getMonotonicNs() + MILLISECONDS.toNanos(delayMs));
       return;

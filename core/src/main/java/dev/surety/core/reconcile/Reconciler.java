@@ -117,6 +117,7 @@ public final class Reconciler {
     if (!context.barrier().allowsCalls()) {
       return false;
     }
+    events.followRecoveries();
     long maxReadBytes = admission.getReadBytes() + PAYLOAD_BUDGET_BYTES;
     for (int count = 0; count < LANE_BUDGET && admission.getReadBytes() < maxReadBytes; count++) {
       Lane lane = lanes.pollMarkedLane();

@@ -1,5 +1,6 @@
 package dev.surety.core.reconcile;
 
+import org.jspecify.annotations.Nullable;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -24,7 +25,8 @@ import java.util.function.Consumer;
 
 /**
  * Commits an operator's resolution only between calls, because the reply to a call in flight could
- * disprove it.
+ * disprove it. A denial rests on what the operator saw before its arrival, so it never waits for a
+ * request to the provider: it is refused, and the resends pause until it is repeated.
  */
 public final class ResolutionGate {
   private static final long POLL_INTERVAL_MS = 10;
@@ -41,6 +43,11 @@ public final class ResolutionGate {
   private static final CommandResult CALL_IN_FLIGHT =
       new CommandResult.Rejected(
           ErrorCode.ERROR_CODE_CONFLICT, "A call for the obligation is still in flight. Try again");
+  private static final CommandResult SEND_IN_FLIGHT =
+      new CommandResult.Rejected(
+          ErrorCode.ERROR_CODE_CONFLICT,
+          "A request is in flight, and can still take effect. Resends pause for 30 s. Check the"
+              + " provider once the request has ended, and try again");
   private static final CommandResult TERM_ENDED =
       new CommandResult.Rejected(ErrorCode.ERROR_CODE_NOT_LEADER, "The partition's leader changed");
 
@@ -52,7 +59,8 @@ public final class ResolutionGate {
       Command.Builder command,
       Consumer<CommandResult> onResult,
       long deadlineNs,
-      long commandDeadlineMs) {}
+      long commandDeadlineMs,
+      int attemptCount) {}
 
   private final LeaderContext context;
   private final LaneCache lanes;
@@ -74,9 +82,11 @@ public final class ResolutionGate {
    */
   public void submitResolution(
       Command.Builder command, long commandDeadlineMs, Consumer<CommandResult> onResult) {
+    OpenObligation obligation = findObligation(command);
     var resolution =
         new Resolution(
-            command, onResult, context.getMonotonicNs() + MAX_WAIT_NS, commandDeadlineMs);
+            command, onResult, context.getMonotonicNs() + MAX_WAIT_NS, commandDeadlineMs,
+            obligation == null ? 0 : obligation.getHistory().getAttemptCount());
     if (!tryFinish(resolution)) {
       waiting.add(resolution);
       schedulePoll(resolution);
@@ -108,7 +118,7 @@ public final class ResolutionGate {
     }
     String stream = resolution.command().getStream();
     long offset = resolution.command().getOperator().getResolve().getOffset();
-    OpenObligation head = context.state().findOpenObligation(new StreamKeys(stream), offset);
+    OpenObligation head = findObligation(resolution.command());
     if (head == null || head.hasPreviousOffset()) {
       context.batcher().submit(resolution.command(), resolution.onResult());
       return true;
@@ -122,17 +132,20 @@ public final class ResolutionGate {
     }
     HeadProgress progress = lane.getProgress(offset);
     Outcome finding = resolution.command().getOperator().getResolve().getOutcome();
-    long earliestDenialNs =
-        finding.getCause() != Cause.CAUSE_NONE && finding.getCause() != Cause.CAUSE_OUTCOME_UNKNOWN
-            ? getEarliestDenialNs(progress, head)
-            : Long.MIN_VALUE;
+    boolean isDenial =
+        finding.getCause() != Cause.CAUSE_NONE && finding.getCause() != Cause.CAUSE_OUTCOME_UNKNOWN;
+    long earliestDenialNs = isDenial ? getEarliestDenialNs(progress, head) : Long.MIN_VALUE;
     if (earliestDenialNs > nowNs) {
       progress.awaitsDenial = true;
-      if (nowNs < resolution.deadlineNs()) {
-        return false;
-      }
+      
       lanes.markLane(lane);
       resolution.onResult().accept(rejectEarlyDenial(head, earliestDenialNs - nowNs));
+      return true;
+    }
+    if (isDenial && hasSendSinceArrival(resolution, lane, head)) {
+      progress.resolutionHoldEndNs = nowNs + HOLD_NS;
+      lanes.markLane(lane);
+      resolution.onResult().accept(SEND_IN_FLIGHT);
       return true;
     }
     // This leader's calls go on meanwhile, since they can replace a reply that is lost.
@@ -159,6 +172,26 @@ public final class ResolutionGate {
       return true;
     }
     return false;
+  }
+
+  private @Nullable OpenObligation findObligation(Command.Builder command) {
+    return context
+        .state()
+        .findOpenObligation(
+            new StreamKeys(command.getStream()), command.getOperator().getResolve().getOffset());
+  }
+
+  /** Whether a send of this leader is in flight, or has started while {@code resolution} waited. */
+  private boolean hasSendSinceArrival(Resolution resolution, Lane lane, OpenObligation head) {
+    return !head.getWithheld()
+        && (head.getHistory().getAttemptCount() > resolution.attemptCount()
+            || (lane.pendingCount > 0
+                && head.getHistory().getAttemptsList().stream()
+                    .anyMatch(
+                        attempt ->
+                            attempt.getOpen()
+                                && !attempt.getCallClosed()
+                                && attempt.getSender().getTerm() == context.term())));
   }
 
   /**

@@ -207,6 +207,14 @@ public final class StreamWriter {
     state.setArchive(state.getArchive().toBuilder().setUnfulfilledIndex(state.getEntryIndex()));
   }
 
+  /** Like {@link #delayReadsUntilArchived}, but the partition's listings do not wait. */
+  public void delayOutcomeReadsUntilArchived() {
+    getHead().setUnfulfilledIndex(state.getEntryIndex());
+    if (state.getArchive().getOutcomeIndex() != state.getEntryIndex()) {
+      state.setArchive(state.getArchive().toBuilder().setOutcomeIndex(state.getEntryIndex()));
+    }
+  }
+
   /** Replaces the fields of a record that are not part of its CloudEvent. */
   public void replaceRecord(long offset, StreamRecord.Builder builder) {
     store.put(keys.createKey(Table.RECORDS, offset), separatePayload(offset, builder.build()));

@@ -88,6 +88,8 @@ public enum Table {
   FAILURES('f', Scope.STREAM_NAME),
   /** A hash of a target's and a source's name, in hexadecimal, to their ReceivedPosition. */
   RECEIVED_POSITIONS('Z', Scope.PARTITION),
+  /** Stream, an empty name and a hash of a target's name, in hexadecimal, to SentPosition. */
+  SENT_POSITIONS('g', Scope.STREAM_NAME),
   /** Provider, account and recovery count to the Int64Value with its last secrets' fingerprint. */
   CREDENTIALS('h', Scope.PARTITION),
   /** The streams and offsets of the withheld obligations that await a finding or a resubmit. */

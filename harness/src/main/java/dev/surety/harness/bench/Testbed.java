@@ -172,6 +172,10 @@ public final class Testbed implements AutoCloseable {
 
   void waitForProcessors(LoadRun run, int maxBehindHostCount) {
     waitForSetup("appends", run::isComplete);
+    waitForProcessors(maxBehindHostCount);
+  }
+
+  public void waitForProcessors(int maxBehindHostCount) {
     waitForSetup(
         "the processors to catch up",
         () -> {

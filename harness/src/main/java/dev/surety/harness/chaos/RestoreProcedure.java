@@ -92,9 +92,9 @@ final class RestoreProcedure {
 
     clients.checkRestoredOutcomes(client);
 
-    restored.confirmRestore();
     appends.repeatAppends(client);
     timeline.record("the producers have repeated their appends");
+    restored.confirmRestore();
     clients.startClients(client);
   }
 

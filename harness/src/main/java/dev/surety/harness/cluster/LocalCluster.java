@@ -195,8 +195,16 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Declares the archive of a restored cluster complete, and resumes every provider. */
   public void confirmRestore() {
+    declareArchiveComplete();
+    resumeProviders();
+  }
+
+  public void declareArchiveComplete() {
     String declaration = "{\"declaration\":\"archive_complete\"}";
     client.sendJson("POST", "/v1/recovery/confirm", declaration.getBytes(StandardCharsets.UTF_8));
+  }
+
+  public void resumeProviders() {
     for (JsonNode provider : client.getJson("/v1/providers").path("providers")) {
       String path = "/v1/providers/" + provider.path("name").asText() + "/resume";
       client.sendJson("POST", path, new byte[0]);

@@ -60,8 +60,10 @@ record DemoDisaster(Testbed testbed, LoadGenerator generator, String archiveUrl)
     testbed.getProviders().readLog(0, appends::checkProviderEntry);
     progress.printLine(
         "  The archive lacked the last %,d acknowledged appends", appends.getLostEventCount());
-    progress.printLine("Confirm the restore, resume the providers, and repeat the recent appends");
-    cluster.confirmRestore();
+    progress.printLine("Repeat the recent appends, confirm the restore, and resume the providers");
     appends.repeatAppends(client);
+    cluster.declareArchiveComplete();
+    testbed.waitForProcessors(/* maxBehindHostCount= */ 0);
+    cluster.resumeProviders();
   }
 }

@@ -1,5 +1,6 @@
 package dev.surety.node.archive;
 
+import dev.surety.archive.proto.Terminal;
 import dev.surety.archive.Archive;
 import dev.surety.archive.ArchiveException;
 import dev.surety.archive.proto.History;
@@ -59,6 +60,8 @@ public final class ArchiveAgent implements AutoCloseable {
   private final ClusterView view;
   private final ReplicaSet replicas;
   private final FailureHandler failures;
+  private final VerdictFile verdicts;
+  private final AppendHold appendHold = new AppendHold();
   private final ExecutorService executor = BackgroundTask.createExecutor();
   private final ScheduledExecutorService thread =
       new ScheduledThreadPoolExecutor(
@@ -84,21 +87,24 @@ public final class ArchiveAgent implements AutoCloseable {
       MetadataService metadata,
       ClusterView view,
       ReplicaSet replicas,
-      SnapshotTransfers transfers,
-      FailureHandler failures) {
+      SnapshotTransfers transfers, VerdictFile verdicts, FailureHandler failures) {
+    this.verdicts = verdicts;
     this.nodeId = nodeId;
     this.clock = clock;
     this.metadata = metadata;
     this.view = view;
     this.replicas = replicas;
     this.failures = failures;
-    dependencies = new GroupUploader.Dependencies(executor, transfers, metadata);
+    dependencies = new GroupUploader.Dependencies(executor, transfers, metadata, verdicts);
     disableRecorder = new DisableRecorder(metadata, executor);
   }
 
   public void start(Consumer<@Nullable ArchiveProgress> onProgress, Runnable requestGossip) {
     metadata.addListener(
         next -> {
+          if (next.getArchive().getHistoryNumber() == 0 && next.getVersion() > 0) {
+            appendHold.recordJoin(); // A later history is created while this process runs.
+          }
           if ((next.hasArchive() || next.getUnmarkedArchivesCount() > 0)
               && !isStarted.getAndSet(true)) {
             var _ =
@@ -109,6 +115,11 @@ public final class ArchiveAgent implements AutoCloseable {
                     TimeUnit.NANOSECONDS);
           }
         });
+  }
+
+  /** Whether this node must not acknowledge appends yet. Thread-safe, and does not block. */
+  public boolean holdsAppends() {
+    return appendHold.holdsAppends(metadata.getMetadata(), clock.getMonotonicNs());
   }
 
   /** Returns the first index that a replica keeps, because it may be the next to lead. */
@@ -160,6 +171,7 @@ public final class ArchiveAgent implements AutoCloseable {
         requestGossip.run(); // The reply to a change of the metadata waits for it.
       }
     } catch (IOException | InterruptedException | RuntimeException | Error e) {
+      appendHold.setObsolete(true);
       thread.shutdown();
       closeArchive();
       failures.failNode("The node cannot continue its archive", e);
@@ -177,6 +189,7 @@ public final class ArchiveAgent implements AutoCloseable {
     if (!current.hasArchive() || !isRecoveryRuledOut) {
       return null;
     }
+    holdsAppends(); // The timeout runs while the store is asked, also without appends.
     if (enabled == null) {
       enabled = new EnabledArchive(current.getArchive());
     }
@@ -221,9 +234,12 @@ public final class ArchiveAgent implements AutoCloseable {
         Membership joined = joinTask.pollResult(() -> joinHistory(historyNumber));
         if (joined != null) {
           session = new ArchiveSession(archive, joined.history(), joined.run(), clock);
+          appendHold.recordJoin();
+        } else if (joinTask.getFailure() != null) {
+          appendHold.recordFailure();
         }
       }
-      checkFence();
+      checkFence(historyNumber);
       ArchiveStatus status = ArchiveStatus.mergeStatuses(current, view.listReachable());
       status.groups().forEach((group, progress) -> reportedLagsMs.put(group, progress.getLagMs()));
       startReads(current);
@@ -250,14 +266,29 @@ public final class ArchiveAgent implements AutoCloseable {
     }
 
     /** The cluster's own next history fences this one too, and is no reason to exit. */
-    private void checkFence() throws ArchiveException {
+    private void checkFence(long historyNumber) throws IOException {
       Throwable failure = session == null ? joinTask.getFailure() : session.getFence();
       if (failure instanceof ArchiveException fence
           && fence.getReason() == ArchiveException.Reason.FENCED) {
-        metadata.readCurrentMetadata().join();
+        appendHold.setObsolete(true);
+        boolean isConfirmed = metadata.readCurrentMetadata().join().hasMetadata();
         if (isCurrent(metadata.getMetadata())) {
-          throw fence;
+          throw isClusterReplaced(historyNumber, isConfirmed) ? verdicts.recordVerdict(fence) : fence;
         }
+        appendHold.setObsolete(false);
+      }
+    }
+
+    /**
+     * A later process of this node fences only its run. Without a quorum, a fence that no restore
+     * has written can be that of the cluster's next history.
+     */
+    private boolean isClusterReplaced(long historyNumber, boolean isMetadataConfirmed) {
+      try {
+        Terminal fence = archive.findFence(historyNumber);
+        return fence != null && (fence.getByRestore() || isMetadataConfirmed);
+      } catch (IOException _) {
+        return false; // The node exits, and its next start asks again before it takes appends.
       }
     }
 

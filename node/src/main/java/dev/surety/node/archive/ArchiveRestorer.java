@@ -171,7 +171,7 @@ public final class ArchiveRestorer implements ControllerRunner.Creator, AutoClos
       History history =
           source.getTestCopy()
               ? groups.plan()
-              : archive.restoreHistory(requestId.toString(), until, ByteString.EMPTY);
+              : archive.restoreHistory(requestId.toString(), until, groups.datedPlan().toByteString());
       if (!groups.hasCutsOf(history)) {
         groups = ArchivedGroups.readGroups(history, archive.openReader(history));
       }

@@ -1,5 +1,7 @@
 package dev.surety.node.archive;
 
+import dev.surety.core.restore.RestorePolicy;
+import dev.surety.protocol.ArchiveRestore;
 import dev.surety.archive.Archive;
 import dev.surety.archive.proto.Cut;
 import dev.surety.archive.proto.History;
@@ -24,6 +26,7 @@ import java.util.Objects;
  */
 public record ArchivedCluster(
     ClusterMetadata metadata, String lossReason, int nextRecoveryCount, History datedHistory) {
+  private static final String DISABLED_REASON = "the archive was disabled";
   private static final Comparator<ClusterConfiguration> AGE_ORDER =
       Comparator.comparingLong(ClusterConfiguration::getVersion);
 
@@ -47,24 +50,27 @@ public record ArchivedCluster(
         newest.toBuilder()
             .clearRestoredErasures()
             .putAllRestoredErasures(ArchivedErasures.readMissing(archive, plan, newestNumber));
+    String lossReason = findLossReason(archive, plan, recordedNumber, configurations);
     return new ArchivedCluster(
         metadata.setConfiguration(configuration).build(),
-        findLossReason(archive, plan, recordedNumber, configurations),
+        lossReason.isEmpty() ? findInheritedLoss(archive, archived, newest) : lossReason,
         Math.toIntExact(Math.max(usedCount, newest.getRecoveryCount()) + 1),
-        inheritEndTimes(archive, plan, archived));
+        inheritEndTimes(archive, plan, groups.datedPlan(), archived));
   }
 
   /**
    * An unconfirmed restore archives entries too. Their times would hide that the archive was
    * disabled before that restore, and which appends it lacks, so its end times still apply.
    */
-  private static History inheritEndTimes(Archive archive, History plan, ClusterMetadata archived)
+  private static History inheritEndTimes(Archive archive, History plan, History datedPlan, ClusterMetadata archived)
       throws IOException {
     History.Builder dated = plan.toBuilder();
+    limitEndTimes(dated, datedPlan);
     History history = plan;
     while (history.getParentNumber() > archived.getArchive().getHistoryNumber()) {
       history = archive.readHistory(history.getParentNumber());
       limitEndTimes(dated, history);
+      limitEndTimes(dated, History.parseFrom(history.getAttributes()));
     }
     if (archived.getConfiguration().getArchive().getAwaitsConfirmation()) {
       limitEndTimes(dated, History.parseFrom(archived.getArchiveRestore().getHistory()));
@@ -75,12 +81,29 @@ public record ArchivedCluster(
   private static void limitEndTimes(History.Builder dated, History earlier) {
     earlier
         .getCutsMap()
-        .forEach(
-            (group, limit) -> {
-              Cut cut = dated.getCutsOrThrow(group);
-              long timeMs = Math.min(cut.getTimeMs(), limit.getTimeMs());
-              dated.putCuts(group, cut.toBuilder().setTimeMs(timeMs).build());
-            });
+        .forEach((group, limit) -> ArchivedGroups.limitEndTime(dated, group, limit.getTimeMs()));
+  }
+
+  /**
+   * Returns the loss of an earlier restore that no operator has confirmed, or an empty string.
+   * Producers have not learned of that loss, and would repeat appends whose effects have happened.
+   */
+  private static String findInheritedLoss(
+      Archive archive, ClusterMetadata archived, ClusterConfiguration newest) throws IOException {
+    if (archived.getConfiguration().getArchive().getAwaitsConfirmation()) {
+      ArchiveRestore restore = archived.getArchiveRestore();
+      if (!restore.getLossReason().isEmpty()) {
+        return restore.getLossReason();
+      }
+      if (archive.isDisabled(History.parseFrom(restore.getHistory()).getParentNumber())) {
+        return DISABLED_REASON;
+      }
+    }
+    // The partitions can have archived a restore that the metadata's cut lacks.
+    return newest.getArchive().getAwaitsConfirmation()
+            && RestorePolicy.getLossyCount(newest) == newest.getRecoveryCount()
+        ? "an earlier restore lost history, and was never confirmed"
+        : "";
   }
 
   /** An earlier restore counts too, if it ended before its metadata was archived. */
@@ -95,7 +118,7 @@ public record ArchivedCluster(
         return "the restore ends at " + Instant.ofEpochMilli(history.getUntilTimeMs());
       }
       if (archive.isDisabled(history.getParentNumber())) {
-        return "the archive was disabled";
+        return DISABLED_REASON;
       }
       if (history.getParentNumber() <= recordedNumber) {
         break;

@@ -1,5 +1,6 @@
 package dev.surety.node.archive;
 
+import dev.surety.archive.proto.Cut;
 import com.google.protobuf.CodedInputStream;
 import dev.surety.archive.RestoreReader;
 import dev.surety.archive.proto.History;
@@ -21,14 +22,22 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 
-/** The metadata and each group's configuration at the cuts of {@code plan}. */
+/**
+ * The metadata and each group's configuration at the cuts of {@code plan}.
+ *
+ * @param datedPlan {@code plan}, whose cuts have every entry that committed before their times
+ */
 public record ArchivedGroups(
-    History plan, ClusterMetadata metadata, Map<Integer, ClusterConfiguration> configurations) {
+    History plan, ClusterMetadata metadata, Map<Integer, ClusterConfiguration> configurations, History datedPlan) {
   /** Reads and checks every entry after the bases. Blocks, and writes nothing to the archive. */
   public static ArchivedGroups readGroups(History plan, RestoreReader reader) throws IOException {
     ClusterMetadata.Builder metadata = readMetadataBase(reader).toBuilder();
     Map<Integer, ClusterConfiguration> configurations = new TreeMap<>();
+    Map<Integer, Long> endTimesMs = new TreeMap<>();
     for (int group : plan.getGroupsList()) {
+      if (group != Groups.METADATA) { // The reply to a change of the metadata waits for its upload.
+        endTimesMs.put(group, reader.getBase(group).getTimeMs());
+      }
       configurations.put(
           group, ClusterConfiguration.parseFrom(reader.getBase(group).getAttributes()));
     }
@@ -46,7 +55,9 @@ public record ArchivedGroups(
           }
           CodedInputStream input = entry.getData().newCodedInput();
           input.enableAliasing(true);
-          for (Command command : CommandBatch.parseFrom(input).getCommandsList()) {
+          CommandBatch batch = CommandBatch.parseFrom(input);
+          endTimesMs.put(group, batch.getTimeMs() - batch.getTimeUncertaintyMs());
+          for (Command command : batch.getCommandsList()) {
             if (command.hasConfigure()) {
               // The command has only the accounts that differ from the partition's.
               configurations.computeIfPresent(
@@ -59,7 +70,15 @@ public record ArchivedGroups(
           }
         });
     configurations.put(Groups.METADATA, metadata.getConfiguration());
-    return new ArchivedGroups(plan, metadata.build(), configurations);
+    // A cut has the time of its upload, which can be far later than that of its last entry.
+    History.Builder dated = plan.toBuilder();
+    endTimesMs.forEach((group, timeMs) -> limitEndTime(dated, group, timeMs));
+    return new ArchivedGroups(plan, metadata.build(), configurations, dated.build());
+  }
+
+  static void limitEndTime(History.Builder dated, int group, long maxTimeMs) {
+    Cut cut = dated.getCutsOrThrow(group);
+    dated.putCuts(group, cut.toBuilder().setTimeMs(Math.min(cut.getTimeMs(), maxTimeMs)).build());
   }
 
   /** An old cluster that still runs moves the cuts until it is fenced. */

@@ -41,7 +41,7 @@ final class GroupUploader {
 
   /** What the uploaders of one node share. */
   record Dependencies(
-      ExecutorService executor, SnapshotTransfers transfers, MetadataService metadata) {}
+      ExecutorService executor, SnapshotTransfers transfers, MetadataService metadata, VerdictFile verdicts) {}
 
   private final Dependencies dependencies;
   private final int group;
@@ -216,17 +216,17 @@ final class GroupUploader {
       return;
     }
     if (result.verdict() == LogCheck.Verdict.LACKS_DISABLE) {
-      throw new IOException(
+      throw dependencies.verdicts().recordVerdict(new IOException(
           "the disks are copies from before `surety archive disable`. Start every node with"
-              + " --restore");
+              + " --restore"));
     }
     if (result.verdict() == LogCheck.Verdict.LACKS_ENTRIES) {
-      throw new IOException(
+      throw dependencies.verdicts().recordVerdict(new IOException(
           ("the log of %s lacks entries that the archive has, so the disks are old copies. Start"
                   + " every node on an empty data directory with --restore-from %s")
               .formatted(
                   Groups.getName(group),
-                  dependencies.metadata().getMetadata().getArchive().getUrl()));
+                  dependencies.metadata().getMetadata().getArchive().getUrl())));
     }
     deliveredIndex = result.deliveredIndex();
     if (result.cutIndex() < 0) {

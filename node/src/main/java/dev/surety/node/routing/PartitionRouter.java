@@ -1,5 +1,7 @@
 package dev.surety.node.routing;
 
+import java.util.function.Consumer;
+import java.util.function.BooleanSupplier;
 import dev.surety.core.port.Clock;
 import dev.surety.core.query.Responses;
 import dev.surety.core.stream.OffsetConflicts;
@@ -43,6 +45,10 @@ public final class PartitionRouter implements RequestRouter {
 
   private static final int HEADROOM_DIVISOR = 8;
   private static final int BY_STREAM = -1;
+  private static final PartitionResponse APPEND_HELD =
+      Responses.createError(
+          ErrorCode.ERROR_CODE_UNAVAILABLE,
+          "The partition's leader has just started, and is comparing its disks with the archive");
 
   private final String nodeId;
   private final LocalLeaders local;
@@ -54,6 +60,7 @@ public final class PartitionRouter implements RequestRouter {
   private volatile Map<Integer, String> appendRefusals = Map.of();
   private volatile Map<Integer, String> quorumOutages = Map.of();
   private volatile @Nullable String outageReason;
+  private volatile BooleanSupplier holdsAppends = () -> false;
 
   /** The owner calls {@link #retryRequests} every few milliseconds. */
   public PartitionRouter(
@@ -113,6 +120,11 @@ public final class PartitionRouter implements RequestRouter {
   /** Sets the partitions that take no appends, each with the reason. */
   public void setAppendRefusals(Map<Integer, String> refusals) {
     appendRefusals = refusals;
+  }
+
+  /** While {@code holdsAppends} is true, appends to this node's leaders are retried. */
+  public void setAppendHold(BooleanSupplier holdsAppends) {
+    this.holdsAppends = holdsAppends;
   }
 
   /** Sets the partitions without a quorum, each with the reason. No request waits for them. */
@@ -176,8 +188,7 @@ public final class PartitionRouter implements RequestRouter {
     var reply = new CompletableFuture<byte[]>();
     for (int index = 0; index < responses.length; index++) {
       int position = index;
-      local.submitRequest(
-          batch.getPartition(),
+      submitLocally(batch.getPartition(),
           batch.getRequests(index),
           response -> {
             responses[position] = response;
@@ -188,6 +199,15 @@ public final class PartitionRouter implements RequestRouter {
           });
     }
     return reply;
+  }
+
+  private void submitLocally(
+      int partition, PartitionRequest request, Consumer<PartitionResponse> onResponse) {
+    if (request.hasAppend() && holdsAppends.getAsBoolean()) {
+      onResponse.accept(APPEND_HELD);
+    } else {
+      local.submitRequest(partition, request, onResponse);
+    }
   }
 
   /** Whether another copy of the refused append can succeed, earlier or later. */
@@ -246,7 +266,7 @@ public final class PartitionRouter implements RequestRouter {
       if (refusal != null) {
         finishRequest(Responses.createError(ErrorCode.ERROR_CODE_UNAVAILABLE, refusal));
       } else if (local.isLeading(partition)) {
-        local.submitRequest(partition, request, this);
+        submitLocally(partition, request, this);
       } else {
         forwarder.forwardRequest(partition, this);
       }

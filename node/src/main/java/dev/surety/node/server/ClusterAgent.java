@@ -1,5 +1,6 @@
 package dev.surety.node.server;
 
+import dev.surety.node.archive.VerdictFile;
 import dev.surety.core.control.ClusterController;
 import dev.surety.core.effect.Contracts;
 import dev.surety.core.metadata.Groups;
@@ -129,6 +130,9 @@ public final class ClusterAgent implements AutoCloseable {
       DiskMonitor disk,
       FailureHandler failures)
       throws IOException {
+    var verdicts =
+        new VerdictFile(
+            directory.getVerdictFile(), raft.isDeclaredRestored() || options.isForcedRecovery());
     var marker = new RecoveryMarker(directory.getRecoveryFile(), options.isForcedRecovery());
 
     this.directory = directory;
@@ -224,7 +228,8 @@ public final class ClusterAgent implements AutoCloseable {
         new SoleReplicaCheck(options, process.bootId(), raft, view, metadata, replicas);
     var transfers = new SnapshotTransfers(directory.getTransferDirectory(), storage);
     restorer = new ArchiveRestorer(options, raft, view, transfers, failures);
-    archive = new ArchiveAgent(nodeId, clock, metadata, view, replicas, transfers, failures);
+    archive = new ArchiveAgent(nodeId, clock, metadata, view, replicas, transfers, verdicts, failures);
+    router.setAppendHold(archive::holdsAppends);
     raft.setRetention(archive::getRetainedIndex);
     purger =
         new FilePurger(

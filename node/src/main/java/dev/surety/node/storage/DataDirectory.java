@@ -104,6 +104,11 @@ public final class DataDirectory implements AutoCloseable {
     return root.resolve("recovery");
   }
 
+  /** Returns the file that exists once the archive has shown this directory to be obsolete. */
+  public Path getVerdictFile() {
+    return root.resolve("obsolete");
+  }
+
   /** Returns the file that records which erasures have left the log. */
   public Path getPurgeFile() {
     return root.resolve("purged");

@@ -32,7 +32,7 @@ public final class ArchiveRoutes {
   private static final String PATH = "/v1/archive";
   private static final long MAX_RETENTION_SECONDS = Duration.ofDays(36_500).toSeconds();
 
-  private record Verified(Archive.Verification objects, String lossReason) {}
+  private record Verified(Archive.Verification objects, ArchivedCluster cluster) {}
 
   private interface ArchiveCall<T> {
     T callArchive(Archive archive) throws IOException;
@@ -203,14 +203,14 @@ public final class ArchiveRoutes {
                   History plan = objects.plan();
                   ArchivedGroups groups = ArchivedGroups.readGroups(plan, archive.openReader(plan));
                   return new Verified(
-                      objects, ArchivedCluster.readCluster(archive, plan, groups).lossReason());
+                      objects, ArchivedCluster.readCluster(archive, plan, groups));
                 })
             .whenComplete((_, _) -> isVerifying.set(false)),
         (json, verified) -> {
           json.writeNumberField("base_bytes", verified.objects().baseBytes());
           json.writeNumberField("entry_count", verified.objects().entryCount());
           json.writeNumberField("entry_bytes", verified.objects().entryBytes());
-          ArchiveJson.writeCuts(json, verified.objects().plan(), verified.lossReason());
+          ArchiveJson.writeCuts(json, verified.cluster().datedHistory(), verified.cluster().lossReason());
         });
   }
 
