@@ -1,6 +1,5 @@
 package dev.surety.archive;
 
-import dev.surety.archive.proto.Terminal;
 import com.google.protobuf.ByteString;
 import dev.surety.archive.proto.ArchiveObject.ContentCase;
 import dev.surety.archive.proto.Base;
@@ -10,6 +9,7 @@ import dev.surety.archive.proto.Cut;
 import dev.surety.archive.proto.Disabled;
 import dev.surety.archive.proto.History;
 import dev.surety.archive.proto.Run;
+import dev.surety.archive.proto.Terminal;
 import dev.surety.archive.store.ObjectStore;
 import dev.surety.archive.store.ObjectStores;
 import java.io.IOException;
@@ -24,6 +24,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,9 +57,11 @@ public final class Archive implements AutoCloseable {
 
   private record RunId(long historyNumber, long runNumber) {}
 
+  private record TerminatedRun(Map<Integer, Cut> cuts, Map<Integer, Long> maxIndexes) {}
+
   private final ArchiveContext context;
   private final Histories histories;
-  private final Map<RunId, Map<Integer, Cut>> terminatedRunCuts = new ConcurrentHashMap<>();
+  private final Map<RunId, TerminatedRun> terminatedRuns = new ConcurrentHashMap<>();
 
   public Archive(ObjectStore store, InstantSource clock) {
     this(store, clock, PARALLELISM);
@@ -83,7 +86,12 @@ public final class Archive implements AutoCloseable {
    *     #MAX_BYTES_PER_REQUEST} for each
    */
   public static Archive openArchive(String url, int parallelism) {
-    return new Archive(ObjectStores.openStore(url), InstantSource.system(), parallelism);
+    return openArchive(url, parallelism, InstantSource.system());
+  }
+
+  /** Like the other overloads, with the {@code clock} that dates new objects. */
+  public static Archive openArchive(String url, int parallelism, InstantSource clock) {
+    return new Archive(ObjectStores.openStore(url), clock, parallelism);
   }
 
   /** Refuses a store that accepts two conditional PUTs of one key, or hides a new object. */
@@ -96,10 +104,27 @@ public final class Archive implements AutoCloseable {
    * cluster. Refuses another cluster's archive.
    *
    * @param requestId if a history has this id, the call only returns it
+   * @param mayReplaceRestore tests the history of the last restore. If it fails, nothing is fenced
    */
+  public History startHistory(
+      String clusterId,
+      List<Integer> groups,
+      String requestId,
+      Predicate<History> mayReplaceRestore)
+      throws IOException {
+    return histories.startHistory(clusterId, groups, requestId, mayReplaceRestore);
+  }
+
+  /** For a cluster that may replace any restored one. */
   public History startHistory(String clusterId, List<Integer> groups, String requestId)
       throws IOException {
-    return histories.startHistory(clusterId, groups, requestId);
+    return startHistory(clusterId, groups, requestId, _ -> true);
+  }
+
+  /** Fails as {@link #startHistory} would, if the last restore up to {@code newest} is foreign. */
+  public void requireNotReplaced(History newest, Predicate<History> mayReplaceRestore)
+      throws IOException {
+    histories.requireNotReplaced(newest, mayReplaceRestore);
   }
 
   public @Nullable History findNewestHistory() throws IOException {
@@ -161,7 +186,7 @@ public final class Archive implements AutoCloseable {
    */
   public Map<Integer, Cut> readCuts(History history) throws IOException {
     StoredHistory stored = wrapHistory(history);
-    Map<RunId, Map<Integer, Cut>> newlyTerminated = new ConcurrentHashMap<>();
+    Map<RunId, TerminatedRun> newlyTerminated = new ConcurrentHashMap<>();
     Map<Integer, Cut> result =
         stored.runWithStableRetention(
             state -> {
@@ -169,12 +194,11 @@ public final class Archive implements AutoCloseable {
               Map<Integer, Cut> cuts = new TreeMap<>();
               List<Long> openRuns = new ArrayList<>();
               for (long run : stored.listRunNumbers()) {
-                Map<Integer, Cut> known =
-                    terminatedRunCuts.get(new RunId(history.getNumber(), run));
+                TerminatedRun known = terminatedRuns.get(new RunId(history.getNumber(), run));
                 if (known == null) {
                   openRuns.add(run);
                 } else {
-                  StoredHistory.mergeCuts(cuts, known);
+                  StoredHistory.mergeCuts(cuts, known.cuts());
                 }
               }
               List<RunLog> logs = stored.openRunLogs(openRuns, state);
@@ -183,12 +207,12 @@ public final class Archive implements AutoCloseable {
                 if (log.isTerminated()) {
                   newlyTerminated.put(
                       new RunId(history.getNumber(), log.getRunNumber()),
-                      log.readCuts(Long.MAX_VALUE));
+                      new TerminatedRun(log.readCuts(Long.MAX_VALUE), log.readMaxIndexes()));
                 }
               }
               return cuts;
             });
-    terminatedRunCuts.putAll(newlyTerminated);
+    terminatedRuns.putAll(newlyTerminated);
     return result;
   }
 
@@ -201,7 +225,12 @@ public final class Archive implements AutoCloseable {
     return stored
         .<Optional<Batch>>runWithStableRetention(
             state -> {
-              for (RunLog log : stored.openRunLogs(stored.listRunNumbers().reversed(), state)) {
+              List<Long> runs =
+                  stored.listRunNumbers().reversed().stream()
+                      .filter(
+                          run -> mayHaveIndex(new RunId(history.getNumber(), run), group, index))
+                      .toList();
+              for (RunLog log : stored.openRunLogs(runs, state)) {
                 Optional<Batch> batch = log.findBatch(group, index);
                 if (batch.isPresent()) {
                   return batch;
@@ -365,6 +394,11 @@ public final class Archive implements AutoCloseable {
     return state.sequence() == 0
         ? null
         : Instant.ofEpochMilli(state.retention().getEarliestTimeMs());
+  }
+
+  private boolean mayHaveIndex(RunId run, int group, long index) {
+    TerminatedRun terminated = terminatedRuns.get(run);
+    return terminated == null || terminated.maxIndexes().getOrDefault(group, 0L) >= index;
   }
 
   private StoredHistory wrapHistory(History history) {

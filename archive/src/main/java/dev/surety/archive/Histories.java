@@ -13,6 +13,7 @@ import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The sequence of histories. Each is created only after its predecessor is fenced. */
@@ -33,7 +34,11 @@ record Histories(ArchiveContext context) {
     return newest;
   }
 
-  History startHistory(String clusterId, List<Integer> groups, String requestId)
+  History startHistory(
+      String clusterId,
+      List<Integer> groups,
+      String requestId,
+      Predicate<History> mayReplaceRestore)
       throws IOException {
     StoredHistory newest = findNewest();
     if (newest != null && !newest.history().getClusterId().equals(clusterId)) {
@@ -45,13 +50,30 @@ record Histories(ArchiveContext context) {
     if (existing != null) {
       return existing;
     }
+    if (newest != null) {
+      requireNotReplaced(newest.history(), mayReplaceRestore);
+    }
     probeStore();
     if (newest != null) {
- newest.fenceHistory(/* isRestore= */ false);
- }
+      newest.fenceHistory(/* isRestore= */ false);
+    }
     return createHistory(
         newest,
         History.newBuilder().setClusterId(clusterId).addAllGroups(groups).setRequestId(requestId));
+  }
+
+  /** A restored cluster has the id of the old one, whose next history would fence it. */
+  void requireNotReplaced(History newest, Predicate<History> mayReplaceRestore) throws IOException {
+    History restore = newest;
+    while (restore.getParentNumber() == 0 && restore.getNumber() > 1) {
+      restore = StoredHistory.readHistory(context, restore.getNumber() - 1).history();
+    }
+    if (restore.getParentNumber() > 0 && !mayReplaceRestore.test(restore)) {
+      throw ArchiveException.createRefused(
+          ("another cluster was restored from this archive at %s, and would be fenced. Stop one of"
+                  + " the two. To keep this one, enable its archive in an empty directory or prefix")
+              .formatted(Instant.ofEpochMilli(restore.getCreationTimeMs())));
+    }
   }
 
   History restoreHistory(String requestId, @Nullable Instant until, ByteString attributes)
@@ -65,7 +87,7 @@ record Histories(ArchiveContext context) {
     // A restore that cannot succeed must not stop a running cluster.
     planRestore(newest, until);
     newest.fenceHistory(/* isRestore= */ true);
-    History plan = planRestore(newest, until);
+    History plan = planRestore(newest, until, /* isFenced= */ true);
     return createHistory(
         newest, plan.toBuilder().setRequestId(requestId).setAttributes(attributes));
   }
@@ -99,10 +121,15 @@ record Histories(ArchiveContext context) {
 
   /** Returns an unnumbered history whose bases and spans reach its cuts. */
   History planRestore(StoredHistory newest, @Nullable Instant until) throws IOException {
+    return planRestore(newest, until, /* isFenced= */ false);
+  }
+
+  private History planRestore(StoredHistory newest, @Nullable Instant until, boolean isFenced)
+      throws IOException {
     StoredHistory source = until == null ? newest : findSource(newest, until);
     return source.runWithStableRetention(
         state -> {
-          History plan = computePlan(source, state, until);
+          History plan = computePlan(source, state, until, isFenced);
           var _ = new RestoreReader(context, plan);
           return plan;
         });
@@ -133,7 +160,8 @@ record Histories(ArchiveContext context) {
             .formatted(Instant.ofEpochMilli(earliestTimeMs), time));
   }
 
-  private History computePlan(StoredHistory source, RetentionState state, @Nullable Instant until)
+  private History computePlan(
+      StoredHistory source, RetentionState state, @Nullable Instant until, boolean isFenced)
       throws IOException {
     History.Builder plan =
         History.newBuilder()
@@ -146,6 +174,14 @@ record Histories(ArchiveContext context) {
       plan.setUntilTimeMs(until.toEpochMilli());
     }
     List<RunLog> logs = source.openRunLogs(source.listRunNumbers(), state);
+    // A listing that omits objects must not pass for the end. The caller repeats the restore.
+    if (isFenced
+        && !(state.isTerminated()
+            && source.getRunList().findEnd(1).equals(new ObjectSequence.End(logs.size(), true))
+            && logs.stream().allMatch(RunLog::isTerminated))) {
+      throw new IOException(
+          "a listing of history %d lacks its fence".formatted(source.getNumber()));
+    }
     Map<Integer, Cut> cuts =
         source.computeCuts(logs, state, until == null ? Long.MAX_VALUE : until.toEpochMilli());
     for (int group : plan.getGroupsList()) {

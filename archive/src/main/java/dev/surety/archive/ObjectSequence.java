@@ -61,7 +61,8 @@ record ObjectSequence(ArchiveContext context, String prefix) {
     terminate(firstSequence, stopRequestKey, Terminal.getDefaultInstance());
   }
 
-  void terminate(long firstSequence, @Nullable String stopRequestKey, Terminal content) throws IOException {
+  void terminate(long firstSequence, @Nullable String stopRequestKey, Terminal content)
+      throws IOException {
     ArchiveObject terminal = context.createObjectBuilder().setTerminal(content).build();
     End end = findEnd(firstSequence);
     if (end.isTerminated()) {

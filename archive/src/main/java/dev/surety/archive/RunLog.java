@@ -79,6 +79,17 @@ final class RunLog {
     return cuts;
   }
 
+  /** Returns the highest index of each group that any batch has covered. */
+  Map<Integer, Long> readMaxIndexes() throws IOException {
+    Map<Integer, Long> indexes = new TreeMap<>();
+    if (end.lastSequence() >= firstSequence) {
+      readHeader(end.lastSequence())
+          .getSummariesMap()
+          .forEach((group, summary) -> indexes.put(group, summary.getMaxIndex()));
+    }
+    return indexes;
+  }
+
   /** Returns the first retained object with the monotonic {@code condition}, or the last plus 1. */
   long findFirstSequence(Predicate<LogObject> condition) throws IOException {
     return searchSequence(firstSequence, end.lastSequence() + 1, condition);

@@ -1,7 +1,5 @@
 package dev.surety.archive;
 
-import org.jspecify.annotations.Nullable;
-import dev.surety.archive.proto.Terminal;
 import dev.surety.archive.ArchiveContext.IoFunction;
 import dev.surety.archive.ObjectSequence.End;
 import dev.surety.archive.proto.ArchiveObject;
@@ -10,6 +8,7 @@ import dev.surety.archive.proto.Cut;
 import dev.surety.archive.proto.History;
 import dev.surety.archive.proto.Retention;
 import dev.surety.archive.proto.Run;
+import dev.surety.archive.proto.Terminal;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -17,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /** The objects of one history: its list of runs, their logs, its bases and its retention. */
 record StoredHistory(ArchiveContext context, History history) {

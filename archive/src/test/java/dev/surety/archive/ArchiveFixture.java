@@ -64,7 +64,15 @@ final class ArchiveFixture {
           runInterception("GET " + key);
           return super.getObject(key);
         }
+
+        @Override
+        public List<String> listNames(String prefix) {
+          return hidesListing.test(prefix) ? List.of() : super.listNames(prefix);
+        }
       };
+
+  /** Tests the prefix of each listing. */
+  Predicate<String> hidesListing = _ -> false;
 
   long nowMs = 1000;
   final ArchiveContext context =

@@ -77,7 +77,7 @@ class ArchiveMutantTest {
               "deletion-not-fenced",
               14,
               "StoredHistory",
-              "getRetentionList().terminate(1, null);",
+              "getRetentionList().terminate(1, null, Terminal.newBuilder().setByRestore(isRestore).build());",
               ""),
           new Mutant(
               "fence-gives-up-after-race",
@@ -101,8 +101,8 @@ class ArchiveMutantTest {
               "cuts-read-before-fence",
               1,
               "Histories",
-              "planRestore(newest, until); newest.fenceHistory(); History plan = planRestore(newest, until);",
-              "History plan = planRestore(newest, until); newest.fenceHistory();"),
+              "planRestore(newest, until); newest.fenceHistory(/* isRestore= */ true); History plan = planRestore(newest, until, /* isFenced= */ true);",
+              "History plan = planRestore(newest, until); newest.fenceHistory(true);"),
           new Mutant(
               "loser-keeps-own-history",
               1,

@@ -108,8 +108,11 @@ public final class ArchiveSimulation {
         return operation.run();
       } catch (ArchiveException e) {
         throw e;
-      } catch (IOException _) {
-        // An injected failure.
+      } catch (IOException e) {
+        // Any other failure is injected. This store omits no object from a listing.
+        if (String.valueOf(e.getMessage()).contains("lacks its fence")) {
+          throw new AssertionError("the fence is incomplete", e);
+        }
       }
     }
   }

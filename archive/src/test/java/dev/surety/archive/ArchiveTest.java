@@ -15,6 +15,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -49,6 +50,32 @@ class ArchiveTest {
         .hasMessageContaining(text)
         .isInstanceOfSatisfying(
             ArchiveException.class, failure -> assertThat(failure.getReason()).isEqualTo(reason));
+  }
+
+  @Test
+  void takesNoEmptyListingAfterTheFenceForTheEndOfARun() throws IOException {
+    fixture.joinHistory().markArchived(5).uploadEntries(6, 7, "a");
+    String prefix = Keys.getLogPrefix(1, 2);
+    fixture.hidesListing =
+        listed -> listed.equals(prefix) && objects.containsKey(prefix + "000000/003");
+    assertThatThrownBy(() -> fixture.restoreHistory(null)).hasMessageContaining("lacks its fence");
+
+    fixture.hidesListing = _ -> false;
+    fixture.restoreHistory(null);
+    assertThat(fixture.history.getCutsOrThrow(0).getIndex()).isEqualTo(7);
+  }
+
+  @Test
+  void searchesNoEndedRunThatLacksTheIndex() throws IOException {
+    fixture.joinHistory().markArchived(5).uploadEntries(6, 7, "a");
+    new StoredHistory(fixture.context, fixture.history).fenceRuns(List.of(1L));
+    archive.readCuts(fixture.history);
+    List<String> listedPrefixes = new ArrayList<>();
+    fixture.hidesListing = prefix -> !listedPrefixes.add(prefix);
+
+    assertThat(archive.findBatch(fixture.history, 0, 7)).isNotNull();
+    assertThat(listedPrefixes).doesNotContain(Keys.getLogPrefix(1, 1));
+    assertThat(archive.findBatch(fixture.history, 0, 5)).isNotNull();
   }
 
   @Test

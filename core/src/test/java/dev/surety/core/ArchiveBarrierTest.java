@@ -1,8 +1,5 @@
 package dev.surety.core;
 
-import dev.surety.protocol.ListObligationsRequest;
-import dev.surety.protocol.ReadOutcomesRequest;
-import dev.surety.protocol.BulkRequest;
 import static dev.surety.protocol.CallKind.CALL_KIND_CLEANUP;
 import static dev.surety.protocol.CallKind.CALL_KIND_LOOKUP;
 import static dev.surety.protocol.CallKind.CALL_KIND_PREPARE;
@@ -11,6 +8,7 @@ import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_ABSENT;
 import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_APPLIED;
 import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_DECLINED;
 import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_MISCONFIGURED;
+import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_PENDING;
 import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_PREPARED;
 import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_THROTTLED;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -19,18 +17,24 @@ import dev.surety.core.leader.ArchiveBarrier;
 import dev.surety.core.port.ProviderGateway;
 import dev.surety.core.state.StreamKeys;
 import dev.surety.protocol.ArchiveConfiguration;
+import dev.surety.protocol.BulkRequest;
+import dev.surety.protocol.CallKind;
 import dev.surety.protocol.Contract;
 import dev.surety.protocol.ErrorCode;
 import dev.surety.protocol.EvidenceKind;
 import dev.surety.protocol.GetObligationRequest;
+import dev.surety.protocol.ListObligationsRequest;
 import dev.surety.protocol.OperatorRequest;
 import dev.surety.protocol.PartitionRequest;
 import dev.surety.protocol.PartitionResponse;
+import dev.surety.protocol.ReadOutcomesRequest;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ArchiveBarrierTest extends EffectTestBase {
   static final ArchiveConfiguration BARRIER =
@@ -111,6 +115,35 @@ class ArchiveBarrierTest extends EffectTestBase {
     fixture.uploadLog();
 
     assertThat(countCalls(CALL_KIND_CLEANUP)).isOne();
+  }
+
+  /** Old images upload nothing, so only the abort that every history makes can leave them. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void abortWaitsForTheUploadOfItsWithdrawalUnlessThatIsADeadline(boolean isOverdue) {
+    startWithStalledArchive(
+        KEYS.toBuilder().setAbort(true).setLookupLagMs(0).build(), EVIDENCE_KIND_PENDING);
+    setReplies(EVIDENCE_KIND_PENDING, EVIDENCE_KIND_PENDING);
+    fixture.processor =
+        event ->
+            List.of(
+                PartitionFixture.createObligation("t")
+                    .setTtlMs(isOverdue ? 2_000 : 600_000)
+                    .build());
+    recordObligation("s");
+    fixture.uploadLog();
+
+    if (!isOverdue) {
+      startRequest(
+          PartitionRequest.newBuilder()
+              .setStream("s")
+              .setOperator(OperatorRequest.newBuilder().setOperator("root").setCancelOffset(1)));
+    }
+    advanceSeconds(20);
+    assertThat(countCalls(CallKind.CALL_KIND_ABORT) > 0).isEqualTo(isOverdue);
+
+    fixture.uploadLog();
+    assertThat(countCalls(CallKind.CALL_KIND_ABORT)).isPositive();
   }
 
   @Test
@@ -277,7 +310,8 @@ class ArchiveBarrierTest extends EffectTestBase {
     List<PartitionResponse> reads = startRequest(createRead("s"));
     List<PartitionResponse> feeds =
         startRequest(
-            PartitionRequest.newBuilder().setReadOutcomes(ReadOutcomesRequest.newBuilder().setLimit(9)));
+            PartitionRequest.newBuilder()
+                .setReadOutcomes(ReadOutcomesRequest.newBuilder().setLimit(9)));
     assertThat(reads).isEmpty();
     assertThat(feeds).isEmpty();
     assertThat(

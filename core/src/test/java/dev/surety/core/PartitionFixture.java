@@ -1,6 +1,5 @@
 package dev.surety.core;
 
-import org.jspecify.annotations.Nullable;
 import com.google.protobuf.ByteString;
 import dev.surety.core.leader.PartitionSettings;
 import dev.surety.core.partition.Partition;
@@ -165,9 +164,6 @@ final class PartitionFixture
   Partition partition;
 
   private final RefusalTracker refusals = new RefusalTracker(this::getMonotonicNs);
-  /** Answers sent events instead of this partition. */
-  @Nullable Function<PartitionRequest, PartitionResponse> remoteLeader;
-
   private MemoryStore store = new MemoryStore();
   private final Deque<Runnable> tasks = new ArrayDeque<>();
   private final List<Runnable> stalledReplies = new ArrayList<>();
@@ -615,11 +611,6 @@ final class PartitionFixture
 
   @Override
   public void sendToStream(PartitionRequest request, Consumer<PartitionResponse> onResponse) {
-    if (remoteLeader != null) {
-      PartitionResponse response = remoteLeader.apply(request);
-      tasks.add(() -> onResponse.accept(response));
-      return;
-    }
     forwardToLeader(
         request,
         response -> onResponse.accept(losesSentResponses ? Responses.NOT_LEADER : response));

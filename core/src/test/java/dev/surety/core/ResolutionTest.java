@@ -1,6 +1,5 @@
 package dev.surety.core;
 
-import dev.surety.protocol.Contract;
 import static dev.surety.protocol.CallKind.CALL_KIND_LOOKUP;
 import static dev.surety.protocol.CallKind.CALL_KIND_SEND;
 import static dev.surety.protocol.Cause.CAUSE_CANCELLED;
@@ -20,6 +19,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.surety.core.effect.EffectRules;
 import dev.surety.protocol.CallKind;
 import dev.surety.protocol.Cause;
+import dev.surety.protocol.Contract;
 import dev.surety.protocol.ErrorCode;
 import dev.surety.protocol.Evidence;
 import dev.surety.protocol.EvidenceKind;
@@ -292,10 +292,30 @@ class ResolutionTest extends EffectTestBase {
     advanceSeconds(8);
     resolveDoubt(UNKNOWN_FINDING);
     resolveDoubt(EXPIRY);
+    advanceSeconds(620);
+    resolveDoubt(EXPIRY);
 
     assertThat(responseCodes)
-        .containsExactly(ERROR_CODE_CONFLICT, ERROR_CODE_UNSPECIFIED, ERROR_CODE_UNSPECIFIED);
+        .containsExactly(
+            ERROR_CODE_CONFLICT,
+            ERROR_CODE_UNSPECIFIED,
+            ERROR_CODE_CONFLICT,
+            ERROR_CODE_UNSPECIFIED);
     assertThat(getState("s")).isEqualTo(UNKNOWN);
+  }
+
+  @Test
+  void cannotDenyAnUnknownOutcomeBeforeItsAttemptHasLapsed() {
+    startPartition(LOOKUP, EVIDENCE_KIND_UNKNOWN, EVIDENCE_KIND_UNKNOWN);
+    recordObligation("s");
+
+    resolveDoubt(UNKNOWN_FINDING);
+    resolveDoubt(EXPIRY);
+    advanceSeconds(16);
+    resolveDoubt(EXPIRY);
+
+    assertThat(responseCodes)
+        .containsExactly(ERROR_CODE_UNSPECIFIED, ERROR_CODE_CONFLICT, ERROR_CODE_UNSPECIFIED);
   }
 
   @Test

@@ -1,30 +1,31 @@
 package dev.surety.core;
 
-import dev.surety.protocol.BulkAction;
-import dev.surety.protocol.Outcome;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.surety.core.state.StreamKeys;
+import dev.surety.protocol.BulkAction;
 import dev.surety.protocol.Cause;
 import dev.surety.protocol.Command;
+import dev.surety.protocol.CommandBatch;
 import dev.surety.protocol.EraseRequest;
 import dev.surety.protocol.Event;
+import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.ObligationRequest;
 import dev.surety.protocol.OperatorRequest;
 import dev.surety.protocol.OutcomeKind;
 import dev.surety.protocol.PartitionRequest;
 import dev.surety.protocol.RetentionRule;
 import dev.surety.protocol.SentEvents;
+import dev.surety.protocol.SettleSentEvents;
 import dev.surety.protocol.StreamRecord;
 import dev.surety.protocol.WaitReason;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SentEventTest extends OperatorTestBase {
   private static final String TARGET = "organization";
@@ -203,44 +204,48 @@ class SentEventTest extends OperatorTestBase {
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 3})
   void withholdsTheFulfilledEventsThatARecoveryTookFromTheTarget(int keptCount) {
-    PartitionFixture sender = fixture;
-    var oldTarget = new PartitionFixture(PartitionFixture.KEYS_ONLY);
-    var newTarget = new PartitionFixture(PartitionFixture.KEYS_ONLY);
-    List<PartitionFixture> targets = new ArrayList<>(List.of(oldTarget, newTarget));
-    oldTarget.workerResponds = false;
-    newTarget.workerResponds = false;
-    sender.remoteLeader =
-        request -> targets.stream().map(each -> each.send(request.toBuilder())).toList().getFirst();
     code =
         (event, output) -> {
           if (event.getType().equals("order")) {
-            output.addObligations(createSend(TARGET, "usage", Integer.parseInt(event.getId().substring(5))));
+            output.addObligations(
+                createSend(TARGET, "usage", Integer.parseInt(event.getId().substring(5))));
           }
         };
     for (int index = 0; index < 3; index++) {
-      if (index == keptCount) {
-        targets.remove(oldTarget);
-      }
+      fixture.forwardingFails = index >= keptCount;
       appendEvents("order" + index);
       runWorker();
     }
     appendEvents("order3");
 
-    targets.clear();
-    targets.add(oldTarget);
-    recordRestore(oldTarget);
- recordRestore(sender);
+    // The target had answered, in the history that its partition loses.
+    var settle = SettleSentEvents.newBuilder().setTarget(TARGET).setLastOffset(Long.MAX_VALUE);
+    fixture.propose(
+        CommandBatch.newBuilder()
+            .setTimeMs(fixture.getWallMs())
+            .setFeatureVersion(FeatureVersions.LATEST)
+            .addCommands(Command.newBuilder().setStream(STREAM).setSettleSentEvents(settle))
+            .build(),
+        null);
+    fixture.runUntilIdle();
+
+    fixture.forwardingFails = false;
+    recordRestore(fixture);
     runWorker();
 
-    
-    assertThat(sendPages(createBulkRequest(BulkAction.BULK_ACTION_RESOLVE).setFinding(RestoreTestBase.DENIAL)))
+    assertThat(
+            sendPages(
+                createBulkRequest(BulkAction.BULK_ACTION_RESOLVE)
+                    .setFinding(RestoreTestBase.DENIAL)))
         .hasSize(4 - keptCount)
         .containsOnly("");
     assertThat(runAction(BulkAction.BULK_ACTION_RESUBMIT)).containsOnly("");
     runWorker();
-    var counts = sender.getStatistics().getProvidersOrThrow(SentEvents.PROVIDER_NAME).getCounts();
-    assertThat(counts.getWithheldCount() + counts.getDeniedCount() + counts.getOutcomeUnknownCount()).isZero();
-    fixture = oldTarget;
+    var counts = fixture.getStatistics().getProvidersOrThrow(SentEvents.PROVIDER_NAME).getCounts();
+    assertThat(
+            counts.getWithheldCount() + counts.getDeniedCount() + counts.getOutcomeUnknownCount())
+        .isZero();
+
     assertThat(listReceived())
         .extracting(event -> event.getData().toStringUtf8())
         .containsExactly("0", "1", "2", "3");

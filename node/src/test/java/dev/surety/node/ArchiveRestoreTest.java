@@ -1,9 +1,5 @@
 package dev.surety.node;
 
-import dev.surety.protocol.Event;
-import dev.surety.protocol.AppendRequest;
-import dev.surety.protocol.PartitionResponse;
-import dev.surety.protocol.PartitionRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -24,10 +20,17 @@ import dev.surety.core.metadata.Groups;
 import dev.surety.node.archive.ArchiveStatus;
 import dev.surety.protocol.AccountDefinition;
 import dev.surety.protocol.Accounts;
+import dev.surety.protocol.AppendRequest;
+import dev.surety.protocol.ArchiveSettings;
 import dev.surety.protocol.ClusterConfiguration;
 import dev.surety.protocol.ClusterMetadata;
 import dev.surety.protocol.Command;
 import dev.surety.protocol.CommandBatch;
+import dev.surety.protocol.EraseRequest;
+import dev.surety.protocol.Event;
+import dev.surety.protocol.MetadataCommand;
+import dev.surety.protocol.PartitionRequest;
+import dev.surety.protocol.PartitionResponse;
 import dev.surety.protocol.ProviderDefinition;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -167,7 +170,8 @@ class ArchiveRestoreTest {
             PartitionRequest.newBuilder()
                 .setStream("late")
                 .setAppend(
-                    AppendRequest.newBuilder().addEvents(Event.newBuilder().setId("1").setType("t"))));
+                    AppendRequest.newBuilder()
+                        .addEvents(Event.newBuilder().setId("1").setType("t"))));
 
     takeFailure(old, "fenced");
     assertThat(response.hasAppend()).isFalse();
@@ -334,6 +338,129 @@ class ArchiveRestoreTest {
         .hasMessageContaining("another cluster was restored from this archive");
     callAdmin(admin -> admin.enableArchive(url + "2", null));
     waitUntilActive();
+  }
+
+  /** The old cluster stops after its enable was accepted, and before it has created the history. */
+  @Test
+  void startsNoHistoryThatWouldFenceALaterRestore() throws Exception {
+    startArchived("a");
+    callAdmin(AdminClient::disableArchive);
+    cluster.waitUntil("the archive is marked", () -> getMetadata().getUnmarkedArchivesCount() == 0);
+    cluster.runScript("mv ../archive ../hidden && touch ../archive");
+    var settings =
+        ArchiveSettings.newBuilder().setUrl(url).setRequestId("late").setRetentionMs(86_400_000);
+    cluster
+        .getNode("a")
+        .metadata()
+        .submitCommand(MetadataCommand.newBuilder().setEnableArchive(settings).build())
+        .join();
+    cluster.stopAll();
+    cluster.runScript("rm ../archive && mv ../hidden ../archive");
+    TestCluster old = cluster;
+    restoreCluster("a");
+    TestCluster restored = cluster;
+
+    cluster = old;
+    startNodes(new String[] {"a"});
+    cluster.waitUntil(
+        "the start has ended",
+        () ->
+            getMetadata().getArchive().getHistoryNumber() > 0
+                || callAdmin(AdminClient::getArchive).toString().contains("would be fenced"));
+
+    assertThat(getMetadata().getArchive().getHistoryNumber()).isZero();
+    cluster = restored;
+    appendArchivedEvents();
+  }
+
+  @Test
+  void repeatsNoErasureThatARecoveryHasGivenUp() throws Exception {
+    startArchived("a");
+    cluster.stopAll();
+    cluster.runScript("cp -a a copy");
+    startNodes(new String[] {"a"});
+    cluster.runRequest(
+        "a",
+        PartitionRequest.newBuilder()
+            .setStream("stream-0")
+            .setErase(EraseRequest.newBuilder().setOperator("root").setForce(true)));
+    cluster.waitUntil("the erasure is listed", () -> Files.exists(Path.of(url, "erasures")));
+    cluster.stopAll();
+    cluster.runScript("rm -r a && mv copy a");
+    startNodes(new String[] {"a"}, "--restore");
+    waitUntilActive();
+    appendArchivedEvents();
+    cluster.stopAll();
+
+    restoreCluster("a");
+
+    cluster.checkEvents("a");
+  }
+
+  @Test
+  void enablesTheArchiveAgainAfterTheRestoreOfAnEarlierBackup() throws Exception {
+    startNodes(new String[] {"a"});
+    cluster.stopAll();
+    cluster.runScript("cp -a a copy");
+    startNodes(new String[] {"a"});
+    callAdmin(admin -> admin.enableArchive(url, null));
+    waitUntilActive();
+    cluster.stopAll();
+    cluster.runScript("rm -r a && mv copy a");
+    startNodes(new String[] {"a"}, "--restore");
+
+    callAdmin(admin -> admin.enableArchive(url, null));
+
+    waitUntilActive();
+    assertThat(getMetadata().getArchive().getHistoryNumber()).isEqualTo(2);
+  }
+
+  /** A disable that never reached the store can have followed these disks. */
+  @Test
+  void pausesProvidersAfterARebootFromAnOutageOfTheStore() throws Exception {
+    startArchived("a");
+    cluster.runScript("mv ../archive ../hidden");
+    cluster.appendEvents("a", 12);
+    cluster.waitUntil("the outage lasts", () -> listLagsMs().anyMatch(lagMs -> lagMs > 4000));
+    cluster.stopAll();
+    cluster.runScript("rm -r witnesses && mv ../hidden ../archive");
+
+    startNodes(new String[] {"a"});
+
+    assertThat(getMetadata().getConfiguration().getAwaitsDiskConfirmation()).isTrue();
+  }
+
+  @Test
+  void datesUploadsByTheConfirmedTime() throws Exception {
+    Duration offset = Duration.ofDays(1);
+    cluster.wallOffsetsMs.put("a", -offset.toMillis());
+    startArchived("a");
+    appendArchivedEvents();
+
+    try (Archive archive = Archive.openArchive(url)) {
+      assertThat(archive.readCuts(Objects.requireNonNull(archive.findNewestHistory())).values())
+          .allMatch(cut -> cut.getTimeMs() <= Instant.now().minus(offset).toEpochMilli());
+    }
+  }
+
+  @Test
+  void restartsWithTheUrlOfItsNewArchive() throws Exception {
+    startArchived("a");
+    cluster.stopAll();
+    restoreCluster("a");
+    callAdmin(AdminClient::confirmArchiveComplete);
+    callAdmin(AdminClient::disableArchive);
+    callAdmin(admin -> admin.enableArchive(url + "2", null));
+    cluster.stopAll();
+
+    cluster.startNode("a", "--restore-from=" + url + "2");
+    cluster.waitUntil(
+        "the start has ended",
+        () ->
+            !cluster.failures.isEmpty()
+                || cluster.getNode("a").status().getNotReadyReason() == null);
+
+    assertThat(cluster.failures).isEmpty();
   }
 
   @Test

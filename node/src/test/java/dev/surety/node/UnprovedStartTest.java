@@ -75,6 +75,20 @@ class UnprovedStartTest {
   }
 
   @Test
+  void pausesTheFirstProviderThatFollowsAReboot() throws Exception {
+    cluster.startNodes("a");
+    cluster.appendEvents("a", 12);
+    cluster.stopAll();
+    cluster.runScript("rm -r witnesses");
+    cluster.startNodes("a");
+    cluster.stopAll();
+
+    startNodes("a");
+
+    assertThat(isPaused()).isTrue();
+  }
+
+  @Test
   void pausesNothingForRebootsOfOneNodeAtATime() throws Exception {
     createNodes("a", "b", "c");
     for (String id : List.of("a", "b", "c")) {

@@ -149,7 +149,10 @@ public enum Rule {
   CONFIRMED_ABSENCE(2),
   /** Only a dismissal, and no second outcome_unknown, takes an unknown outcome off the list. */
   DISMISSALS(3),
-  /** The outcome of a copy or rerun descends from its original, and withheld work keeps its deadline. */
+  /**
+   * The outcome of a copy or rerun descends from its original, and withheld work keeps its
+   * deadline.
+   */
   RESTORED_COPIES(4),
   /** A note identifies its obligation, says what it changes, and enters the outcome feed. */
   REPORTED_FINDINGS(3),
@@ -165,14 +168,24 @@ public enum Rule {
 
   // Recoveries.
 
+  /** A withdrawal records its entry, which the archive must have before an abort is sent. */
+  ARCHIVED_ABORTS(4),
   /** Reads of a fulfilled outcome wait for the archive too. */
   ARCHIVED_FULFILMENTS(4),
   /** A partition records the fingerprints of each account's secrets. */
   CREDENTIAL_HISTORY(2),
-  /** A sender records its last delivered events, and lists those that a recovery took from their target. */
+  /**
+   * A sender records its last delivered events, and lists those that a recovery took from their
+   * target.
+   */
   CHECKED_SENT_EVENTS(4),
   /** The metadata records the recovery after which a provider was last resumed. */
   RECORDED_RESUME(2),
+  /**
+   * The metadata records a stall of the archive, and an unproved start that preceded every
+   * provider.
+   */
+  RECORDED_STALLS(4),
   /** A partition records the provider and processor versions from which a recovery continued. */
   RECOVERED_VERSIONS(2),
   /** A start after which most disks of a partition may be old images is recorded. */

@@ -1,29 +1,29 @@
 package dev.surety.archive.store;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import java.util.Set;
-import java.nio.file.attribute.PosixFilePermissions;
-import java.nio.file.attribute.PosixFilePermission;
-import java.nio.file.attribute.FileAttribute;
-import java.nio.file.FileSystemException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileAttribute;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One file for each object. A file is written and synced under a temporary name, and then linked to
@@ -103,7 +103,8 @@ public final class DirectoryStore implements ObjectStore {
       try {
         Files.setPosixFilePermissions(root, permissions);
       } catch (FileSystemException e) {
-        LOG.warn("Every user can enter {}, and only its owner can change that: {}", root, e.toString());
+        LOG.warn(
+            "Every user can enter {}, and only its owner can change that: {}", root, e.toString());
       }
     }
   }

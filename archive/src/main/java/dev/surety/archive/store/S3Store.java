@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
@@ -162,16 +163,38 @@ final class S3Store implements ObjectStore {
             .prefix(fullPrefix)
             .delimiter("/")
             .build();
-    return sendRequest("LIST", prefix, s3 -> listKeys(s3, request)).stream()
+    return listKeysWithRetries(prefix, request).stream()
         .filter(key -> key.startsWith(fullPrefix) && !key.equals(fullPrefix))
         .map(key -> key.substring(fullPrefix.length()))
         .distinct()
         .toList();
   }
 
+  /** The SDK does not repeat a request whose body is broken or empty. */
+  private List<String> listKeysWithRetries(String prefix, ListObjectsV2Request request)
+      throws IOException {
+    for (int attemptCount = 1; ; attemptCount++) {
+      try {
+        return sendRequest("LIST", prefix, s3 -> listKeys(s3, request));
+      } catch (IOException e) {
+        boolean wasRepeated =
+            e.getCause() instanceof SdkException failure
+                && (failure instanceof S3Exception
+                    || Objects.requireNonNullElse(failure.numAttempts(), 1) > 1);
+        if (wasRepeated || attemptCount == MAX_ATTEMPT_COUNT) {
+          throw e;
+        }
+      }
+    }
+  }
+
   private static List<String> listKeys(S3Client s3, ListObjectsV2Request request) {
     List<String> keys = new ArrayList<>();
     for (ListObjectsV2Response page : s3.listObjectsV2Paginator(request)) {
+      if (page.isTruncated() == null
+          || (page.isTruncated() && page.nextContinuationToken() == null)) {
+        throw new IllegalStateException("a page lacks IsTruncated or NextContinuationToken");
+      }
       page.contents().forEach(object -> keys.add(object.key()));
       page.commonPrefixes().forEach(child -> keys.add(child.prefix()));
     }

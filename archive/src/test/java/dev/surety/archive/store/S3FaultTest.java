@@ -19,6 +19,7 @@ import java.time.InstantSource;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -30,6 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The S3 client against a mock whose PUTs fail as scripted, and whose lists are empty. */
 @Timeout(120)
@@ -47,6 +49,7 @@ class S3FaultTest {
 
   private final Map<String, byte[]> objects = new ConcurrentHashMap<>();
   private final Queue<Fault> faults = new ConcurrentLinkedQueue<>();
+  private final Queue<String> listings = new ConcurrentLinkedQueue<>();
   private final ExecutorService executor = Executors.newCachedThreadPool();
   private volatile boolean ignoresCondition;
   private volatile String notFoundCode = "NoSuchKey";
@@ -83,7 +86,11 @@ class S3FaultTest {
         objects.remove(path);
         exchange.sendResponseHeaders(204, -1);
       } else if (exchange.getRequestURI().getQuery() != null) {
-        sendResponse(exchange, 200, "<ListBucketResult/>".getBytes(UTF_8));
+        String listing =
+            Objects.requireNonNullElse(
+                listings.poll(),
+                "<ListBucketResult><IsTruncated>false</IsTruncated></ListBucketResult>");
+        sendResponse(exchange, 200, listing.getBytes(UTF_8));
       } else if (objects.containsKey(path)) {
         sendResponse(exchange, 200, objects.get(path));
       } else {
@@ -149,6 +156,16 @@ class S3FaultTest {
     }
     assertThat(objects).containsOnlyKeys("/bucket/000001/log/000001/000000/001");
     assertThat(listener.getRetryCount() > 0 || fault == Fault.SLOW).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "<ListBucketResult/>", "<ListBucketResult><Conte"})
+  void repeatsAnEmptyOrBrokenListing(String body) throws IOException {
+    listings.add(body);
+    listings.add(
+        "<ListBucketResult><IsTruncated>false</IsTruncated><Contents><Key>a/b</Key></Contents></ListBucketResult>");
+
+    assertThat(store.listNames("a/")).containsExactly("b");
   }
 
   @Test

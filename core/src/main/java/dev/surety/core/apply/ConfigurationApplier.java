@@ -95,7 +95,7 @@ public final class ConfigurationApplier {
     boolean losesHistory =
         RestorePolicy.getLossyCount(configuration) > RestorePolicy.getLossyCount(old);
     if (losesHistory) {
-      WithheldIndex.voidDenials(state, configuration);
+      WithheldIndex.voidDenials(state);
     }
     if (Rule.OBLIGATION_INDEXES.holdsAt(configuration.getFeatureVersion())
         && (losesHistory || !state.hasCommitted(Rule.OBLIGATION_INDEXES))) {

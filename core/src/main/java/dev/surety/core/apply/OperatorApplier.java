@@ -1,6 +1,5 @@
 package dev.surety.core.apply;
 
-import dev.surety.core.record.RecordEvents;
 import dev.surety.core.checkpoint.FailureDecisions;
 import dev.surety.core.effect.Contracts;
 import dev.surety.core.effect.EffectRules;
@@ -13,6 +12,7 @@ import dev.surety.core.obligation.WithheldApplier;
 import dev.surety.core.obligation.WithheldIndex;
 import dev.surety.core.port.ProviderGateway;
 import dev.surety.core.processor.TimerApplier;
+import dev.surety.core.record.RecordEvents;
 import dev.surety.core.replay.RestoredDoubts;
 import dev.surety.core.replay.command.RestoreCopies;
 import dev.surety.core.replay.command.UnnamedFailures;
@@ -300,7 +300,8 @@ final class OperatorApplier {
     if (original.hasLineage()) {
       copy.setLineage(original.getLineage());
     }
-    if (original.getRestoreMark().getWithheld()) {
+    boolean wasWithheld = original.getRestoreMark().getWithheld();
+    if (wasWithheld) {
       // A provider with keys then makes a wrong denial harmless.
       copy.setIdempotencyKey(original.getIdempotencyKey())
           .setKeyReuseCount(original.getKeyReuseCount() + 1);
@@ -311,7 +312,7 @@ final class OperatorApplier {
     }
 
     long sourceTimeMs = stream.nowMs;
-    if (original.getRestoreMark().getWithheld() && stream.state.isApplying(Rule.RESTORED_COPIES)) {
+    if (wasWithheld && stream.state.isApplying(Rule.RESTORED_COPIES)) {
       if (original.hasExpiresAtMs()
           && (request.getKeepsDeadline() || original.getExpiresAtMs() > stream.now.earliestMs())) {
         copy.setExpiresAtMs(original.getExpiresAtMs());

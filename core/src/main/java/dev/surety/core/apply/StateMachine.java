@@ -1,6 +1,5 @@
 package dev.surety.core.apply;
 
-import dev.surety.core.obligation.SentPositions;
 import com.google.protobuf.ByteString;
 import dev.surety.core.checkpoint.CheckpointApplier;
 import dev.surety.core.checkpoint.FailureApplier;
@@ -15,6 +14,7 @@ import dev.surety.core.obligation.LaneHoldApplier;
 import dev.surety.core.obligation.ObligationIndexes;
 import dev.surety.core.obligation.ObligationRecovery;
 import dev.surety.core.obligation.SentEventApplier;
+import dev.surety.core.obligation.SentPositions;
 import dev.surety.core.port.TimeRange;
 import dev.surety.core.processor.StateChunks;
 import dev.surety.core.processor.TimerApplier;

@@ -60,7 +60,7 @@ public final class ArchiveRules {
     }
     ClusterConfiguration.Builder configuration = state.getConfigurationBuilder();
     if (configuration.getArchive().getBarrier() && hasUncheckedStart(state)) {
-      RestoreRules.requireDiskConfirmation(configuration);
+      RestoreRules.requireDiskConfirmation(state);
     }
     configuration.getArchiveBuilder().clearBarrier();
     if (state.getUnmarkedArchivesCount() == MAX_UNMARKED_COUNT) {
@@ -88,6 +88,8 @@ public final class ArchiveRules {
           .getArchiveBuilder()
           .setCheckedStartCount(
               Math.max(settings.getCheckedStartCount(), command.getCheckedStartCount()));
+    } else if (command.hasStalled()) {
+      state.getArchiveBuilder().setStalled(command.getStalled());
     } else if (command.hasPurge()) {
       PurgeRounds.applyStep(state.getArchiveBuilder(), command.getPurge());
     } else if (command.hasFinishedPurgeNumber()) {
@@ -119,6 +121,7 @@ public final class ArchiveRules {
                   .formatted(configuration.getRecoveryCount(), configuration.getRecoveryId()))
           .clearHistoryNumber()
           .clearPurges()
+          .clearStalled()
           .clearExactFromMs();
       markStartsChecked(state);
     }

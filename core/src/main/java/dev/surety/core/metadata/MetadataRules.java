@@ -159,6 +159,7 @@ public final class MetadataRules {
       case ADOPT_RESTORED_METADATA, COMMAND_NOT_SET ->
           throw new InvalidInputException("The metadata command is empty");
     }
+    RestoreRules.pauseFirstProviders(next);
     if (recordsOrigins) {
       OriginRules.recordOperatorChanges(before.getConfiguration(), next, command);
     }
@@ -256,7 +257,7 @@ public final class MetadataRules {
   }
 
   static void startRecovery(ClusterMetadata.Builder state, int recoveryCount) {
-    state.setVersion((long) recoveryCount << RECOVERY_VERSION_SHIFT);
+    state.setVersion((long) recoveryCount << RECOVERY_VERSION_SHIFT).clearHasUnconfirmedStart();
     ClusterConfiguration.Builder configuration = state.getConfigurationBuilder();
     configuration.setRecoveryCount(recoveryCount).clearAwaitsDiskConfirmation();
     if (Rule.WITHHELD_WORK.holdsAt(configuration.getFeatureVersion())) {

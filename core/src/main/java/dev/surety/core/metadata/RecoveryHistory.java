@@ -89,7 +89,8 @@ public final class RecoveryHistory {
         .toList();
   }
 
-  private static long getLastTimeMs(ClusterMetadata metadata) {
+  /** Returns the time of the last recovery, or 0. */
+  public static long getLastTimeMs(ClusterMetadata metadata) {
     return metadata.getRecoveriesCount() == 0
         ? 0
         : metadata.getRecoveriesList().getLast().getTimeMs();

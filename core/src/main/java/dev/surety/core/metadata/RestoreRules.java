@@ -45,17 +45,30 @@ public final class RestoreRules {
     ClusterConfiguration.Builder configuration = state.getConfigurationBuilder();
     configuration.setUnprovedStartCount(configuration.getUnprovedStartCount() + 1);
     if (!configuration.getArchive().getBarrier()) {
-      requireDiskConfirmation(configuration);
+      requireDiskConfirmation(state);
     } else if (state.hasArchive()) {
+      if (state.getArchive().getStalled()) {
+        requireDiskConfirmation(state); // The archive cannot show what followed a disable.
+      }
       // It is set again once every group has passed its check and archived this configuration.
       state.getArchiveBuilder().clearExactFromMs();
     }
   }
 
-  static void requireDiskConfirmation(ClusterConfiguration.Builder configuration) {
+  /** The history that the disks may lack can have added the same providers. */
+  static void pauseFirstProviders(ClusterMetadata.Builder state) {
+    if (state.getHasUnconfirmedStart() && state.getConfiguration().getProvidersCount() > 0) {
+      requireDiskConfirmation(state.clearHasUnconfirmedStart());
+    }
+  }
+
+  static void requireDiskConfirmation(ClusterMetadata.Builder state) {
+    ClusterConfiguration.Builder configuration = state.getConfigurationBuilder();
     if (configuration.getProvidersCount() > 0) {
       configuration.setAwaitsDiskConfirmation(true);
       configuration.getProvidersBuilderList().forEach(provider -> provider.setPaused(true));
+    } else if (Rule.RECORDED_STALLS.holdsAt(configuration.getFeatureVersion())) {
+      state.setHasUnconfirmedStart(true);
     }
   }
 

@@ -22,13 +22,16 @@ final class CopyOrigins {
         recorded.hasResubmittedFromOffset()
             ? recorded.getResubmittedFromOffset()
             : recorded.getSourceOffset();
-    int count = getOutcomeRecoveryCount(stream.state.log.getStoredRecord(stream.keys, originOffset));
+    int count =
+        getOutcomeRecoveryCount(stream.state.log.getStoredRecord(stream.keys, originOffset));
     if (stream.state.getRestorePolicy().predatesLoss(count)) {
       recorded.setOriginRecoveryCount(count);
     }
   }
 
-  /** Returns the recovery count for the outcome and the notes of the obligation in {@code record}. */
+  /**
+   * Returns the recovery count for the outcome and the notes of the obligation in {@code record}.
+   */
   static int getOutcomeRecoveryCount(StreamRecord record) {
     ObligationRecorded recorded = record.getObligationRecorded();
     return recorded.hasOriginRecoveryCount()

@@ -54,7 +54,10 @@ public final class ObligationWriter {
         .formatted(request.getProvider(), names);
   }
 
-  /** Appends the obligation to its stream and its lane, and returns its offset. A deadline in {@code recorded} replaces the TTL. */
+  /**
+   * Appends the obligation to its stream and its lane, and returns its offset. A deadline in {@code
+   * recorded} replaces the TTL.
+   */
   public static long recordObligation(
       StreamWriter stream,
       ObligationRecorded.Builder recorded,
@@ -143,8 +146,18 @@ public final class ObligationWriter {
         && !stream.state.getConfiguration().getAwaitsDiskConfirmation()) {
       settleObligation(stream, offset, obligation, EffectRules.getWithdrawalOutcome(obligation));
     } else {
-      storeObligation(stream, offset, obligation);
+      storeObligation(stream, offset, recordWithdrawalIndex(stream, offset, obligation));
     }
+  }
+
+  private static OpenObligation recordWithdrawalIndex(
+      StreamWriter stream, long offset, OpenObligation obligation) {
+    return EffectRules.isWithdrawn(obligation)
+            && stream.state.hasBarrier()
+            && stream.state.isApplying(Rule.ARCHIVED_ABORTS)
+            && !EffectRules.isWithdrawn(stream.state.getOpenObligation(stream.keys, offset))
+        ? obligation.toBuilder().setBarrierIndex(stream.state.getEntryIndex()).build()
+        : obligation;
   }
 
   /** Removes the open entry, which is what makes a second outcome impossible. */
@@ -182,7 +195,9 @@ public final class ObligationWriter {
             .setHistory(obligation.getHistory());
     StreamRecord.Builder settledRecord =
         stream.state.isApplying(Rule.WITHHELD_WORK)
-            ? stream.createDescendant(record).setRecoveryCount(CopyOrigins.getOutcomeRecoveryCount(record))
+            ? stream
+                .createDescendant(record)
+                .setRecoveryCount(CopyOrigins.getOutcomeRecoveryCount(record))
             : RestoreRecords.createSettledRecord(stream, record, obligation, outcome);
     if (stream.state.isApplying(Rule.SOURCE_EVENTS)) {
       settled

@@ -106,8 +106,9 @@ public final class OutcomeResolutions {
       Outcome finding = note.getObligationNote().getFinding();
       isProven &= !isRetraction(note);
       // Unversioned entries accepted an operator's finding against a proof.
-      if (isRetraction(note) || (classifyNote(known, finding) != NoteKind.NOTE_KIND_CONFIRMATION
-          && (isProof(finding) || !isProven))) {
+      if (isRetraction(note)
+          || (classifyNote(known, finding) != NoteKind.NOTE_KIND_CONFIRMATION
+              && (isProof(finding) || !isProven))) {
         effective = note;
         known = finding;
       }
@@ -197,7 +198,8 @@ public final class OutcomeResolutions {
     long noteOffset = appendDescribedNote(stream, record.build(), note);
     record.getObligationRecordedBuilder().addNoteOffsets(noteOffset);
     stream.replaceRecord(offset, record);
-    requireManualResolution(stream, offset, record.getObligationRecorded().getRequest().getProvider());
+    requireManualResolution(
+        stream, offset, record.getObligationRecorded().getRequest().getProvider());
   }
 
   private static boolean isRetraction(StreamRecord note) {
@@ -229,11 +231,14 @@ public final class OutcomeResolutions {
   private static void addToFeed(StreamWriter stream, ObligationRecorded recorded, Outcome finding) {
     List<Cause> earlierCauses =
         listFindings(stream, recorded).stream().map(Outcome::getCause).distinct().toList();
-    stream.state.getOutcomeLog().appendFinding(
-              stream.keys.getStream(),
-              getSettled(stream, recorded).toBuilder().setOutcome(finding).build(),
-              earlierCauses,
-              stream.nowMs);
+    stream
+        .state
+        .getOutcomeLog()
+        .appendFinding(
+            stream.keys.getStream(),
+            getSettled(stream, recorded).toBuilder().setOutcome(finding).build(),
+            earlierCauses,
+            stream.nowMs);
   }
 
   /** Tells the processors of a denial, once an operator has decided against a resubmit. */
@@ -264,7 +269,9 @@ public final class OutcomeResolutions {
     // A lost history may have followed up the same obligation, so the note descends from it.
     return stream.appendRecord(
         ObligationWriter.inheritTrace(
-                stream, stream.createRecord(CopyOrigins.getOutcomeRecoveryCount(obligation)), recorded)
+                stream,
+                stream.createRecord(CopyOrigins.getOutcomeRecoveryCount(obligation)),
+                recorded)
             .setObligationNote(note)
             .build());
   }

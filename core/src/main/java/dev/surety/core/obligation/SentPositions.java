@@ -1,11 +1,10 @@
 package dev.surety.core.obligation;
 
-import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.surety.core.effect.EffectRules;
 import dev.surety.core.state.CommandResult;
 import dev.surety.core.state.DerivedIds;
-import dev.surety.core.effect.EffectRules;
 import dev.surety.core.state.PartitionState;
 import dev.surety.core.state.StreamKeys;
 import dev.surety.core.state.StreamWriter;
@@ -22,6 +21,7 @@ import dev.surety.protocol.SentDelivery;
 import dev.surety.protocol.SentEvents;
 import dev.surety.protocol.SentPosition;
 import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Links the fulfilled events of each pair of streams. A recovery can leave the target's partition
@@ -32,14 +32,16 @@ public final class SentPositions {
   private static final int KEY_HASH_BYTES = 16;
   private static final Outcome RETRACTION =
       EffectRules.createFailure(
-          Cause.CAUSE_OUTCOME_UNKNOWN, "Withheld, because a recovery took the event from its target");
+          Cause.CAUSE_OUTCOME_UNKNOWN,
+          "Withheld, because a recovery took the event from its target");
 
   private SentPositions() {}
 
   /** The key has a hash, because it outlasts both a trim and the erasure of the target. */
   public static Key createKey(StreamKeys keys, String target) {
     byte[] hash = DerivedIds.createDigest().digest(target.getBytes(UTF_8));
-    return keys.createKey(Table.SENT_POSITIONS, "", HexFormat.of().formatHex(hash, 0, KEY_HASH_BYTES));
+    return keys.createKey(
+        Table.SENT_POSITIONS, "", HexFormat.of().formatHex(hash, 0, KEY_HASH_BYTES));
   }
 
   /** Returns the position at {@code key}, if its target may lack events that are fulfilled. */
@@ -69,7 +71,8 @@ public final class SentPositions {
         key,
         SentPosition.newBuilder()
             .setLastOffset(offset)
-            .setCheckedRecoveryCount(previous == null ? lossyCount : previous.getCheckedRecoveryCount())
+            .setCheckedRecoveryCount(
+                previous == null ? lossyCount : previous.getCheckedRecoveryCount())
             .build());
   }
 
@@ -87,9 +90,15 @@ public final class SentPositions {
       stream.store.delete(key);
     } else if (command.getMissing()) {
       SentDelivery delivery =
-          stream.state.log.getStoredRecord(stream.keys, offset).getObligationRecorded().getDelivery();
+          stream
+              .state
+              .log
+              .getStoredRecord(stream.keys, offset)
+              .getObligationRecorded()
+              .getDelivery();
       if (delivery.hasPreviousOffset()) {
-        stream.store.put(key, position.toBuilder().setLastOffset(delivery.getPreviousOffset()).build());
+        stream.store.put(
+            key, position.toBuilder().setLastOffset(delivery.getPreviousOffset()).build());
       } else {
         stream.store.delete(key);
       }
@@ -97,7 +106,8 @@ public final class SentPositions {
       WithheldIndex.recordOutcome(stream, offset, OpenObligation.getDefaultInstance(), RETRACTION);
     } else {
       stream.store.put(
-          key, position.toBuilder().setCheckedRecoveryCount(command.getLossyRecoveryCount()).build());
+          key,
+          position.toBuilder().setCheckedRecoveryCount(command.getLossyRecoveryCount()).build());
     }
     return CommandResult.APPLIED;
   }

@@ -1,8 +1,5 @@
 package dev.surety.core.obligation;
 
-import dev.surety.protocol.ClusterConfiguration;
-import dev.surety.protocol.SentEvents;
-import java.util.List;
 import dev.surety.core.effect.EffectRules;
 import dev.surety.core.restore.RestorePolicy;
 import dev.surety.core.state.PartitionState;
@@ -20,7 +17,9 @@ import dev.surety.protocol.ProviderCounts;
 import dev.surety.protocol.ProviderDefinition;
 import dev.surety.protocol.RestoreMark;
 import dev.surety.protocol.Rule;
+import dev.surety.protocol.SentEvents;
 import dev.surety.protocol.StreamRecord;
+import java.util.List;
 import java.util.function.UnaryOperator;
 
 /**
@@ -31,10 +30,9 @@ public final class WithheldIndex {
   private WithheldIndex() {}
 
   /** A denial does not cover what a history that was lost after it has done. */
-  public static void voidDenials(PartitionState state, ClusterConfiguration next) {
-    // The entry that raises the feature version has the old one, but no old release applies it.
+  public static void voidDenials(PartitionState state) {
     List<ProviderDefinition> providers =
-        Rule.CHECKED_SENT_EVENTS.holdsAt(next.getFeatureVersion())
+        state.isApplying(Rule.CHECKED_SENT_EVENTS) && state.hasCommitted(Rule.SENT_EVENTS)
             ? SentEvents.listProviders(state.getConfiguration())
             : state.getConfiguration().getProvidersList();
     for (ProviderDefinition provider : providers) {

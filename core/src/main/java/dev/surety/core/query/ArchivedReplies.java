@@ -1,9 +1,9 @@
 package dev.surety.core.query;
 
-import dev.surety.protocol.BulkAction;
 import dev.surety.core.leader.LeaderContext;
 import dev.surety.core.state.PartitionState;
 import dev.surety.core.state.StreamKeys;
+import dev.surety.protocol.BulkAction;
 import dev.surety.protocol.ErrorCode;
 import dev.surety.protocol.PartitionRequest;
 import dev.surety.protocol.PartitionResponse;

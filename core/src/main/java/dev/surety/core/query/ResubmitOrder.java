@@ -1,11 +1,11 @@
 package dev.surety.core.query;
 
 import dev.surety.core.obligation.SentPositions;
-import dev.surety.protocol.SentEvents;
 import dev.surety.core.state.PartitionState;
 import dev.surety.core.state.StreamKeys;
 import dev.surety.protocol.LaneEnds;
 import dev.surety.protocol.ObligationRequest;
+import dev.surety.protocol.SentEvents;
 import java.util.HashSet;
 import java.util.Set;
 
@@ -46,7 +46,8 @@ final class ResubmitOrder {
       return true;
     }
     if (SentEvents.isProvider(request.getProvider())
-        && SentPositions.findUnchecked(state, SentPositions.createKey(keys, request.getTarget())) != null) {
+        && SentPositions.findUnchecked(state, SentPositions.createKey(keys, request.getTarget()))
+            != null) {
       return true; // The check can still list earlier events.
     }
     LaneEnds lane = state.findLane(keys, request.getProvider(), request.getTarget());

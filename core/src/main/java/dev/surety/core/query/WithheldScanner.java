@@ -1,9 +1,5 @@
 package dev.surety.core.query;
 
-import dev.surety.protocol.Rule;
-import org.jspecify.annotations.Nullable;
-import java.util.Set;
-import java.util.List;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import dev.surety.core.leader.LeaderContext;
@@ -30,10 +26,13 @@ import dev.surety.protocol.OperatorRequest;
 import dev.surety.protocol.PartitionResponse;
 import dev.surety.protocol.PendingTimer;
 import dev.surety.protocol.ResolveDoubt;
+import dev.surety.protocol.Rule;
 import dev.surety.protocol.StreamRecord;
 import dev.surety.protocol.TimerReference;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Selects one page of the obligations or timers that {@link RestorePolicy} withholds. */
 final class WithheldScanner {
@@ -187,11 +186,14 @@ final class WithheldScanner {
     }
   }
 
-  /** Reads what the stream still lists before {@code firstKey}. The leader keeps no page's state. */
+  /**
+   * Reads what the stream still lists before {@code firstKey}. The leader keeps no page's state.
+   */
   private void checkEarlierPages(ResubmitOrder lanes, Key firstKey) {
     Key prefix = lanes.getKeys().createKey(Table.WITHHELD);
     int count = 0;
-    for (Key next = prefix; next != null && next.compareTo(firstKey) < 0 && count < MAX_SCAN_COUNT; ) {
+    for (Key next = prefix;
+        next != null && next.compareTo(firstKey) < 0 && count < MAX_SCAN_COUNT; ) {
       BufferedStore.Page<OffsetValue> entries =
           state.scan(prefix, next, MAX_SCAN_COUNT / 4, OffsetValue.parser());
       for (BufferedStore.Entry<OffsetValue> entry : entries.entries()) {

@@ -1,14 +1,16 @@
 package dev.surety.core.reconcile;
 
-import org.jspecify.annotations.Nullable;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.surety.core.effect.Contracts;
 import dev.surety.core.effect.EffectRules;
 import dev.surety.core.leader.LeaderContext;
+import dev.surety.core.obligation.OutcomeResolutions;
 import dev.surety.core.state.CommandResult;
 import dev.surety.core.state.LaneHead;
+import dev.surety.core.state.PartitionState;
 import dev.surety.core.state.StreamKeys;
 import dev.surety.core.time.CommandDeadlines;
 import dev.surety.protocol.Attempt;
@@ -16,12 +18,15 @@ import dev.surety.protocol.Cause;
 import dev.surety.protocol.Command;
 import dev.surety.protocol.Contract;
 import dev.surety.protocol.ErrorCode;
+import dev.surety.protocol.ObligationSettled;
 import dev.surety.protocol.OpenObligation;
 import dev.surety.protocol.Outcome;
 import dev.surety.protocol.ProviderDefinition;
+import dev.surety.protocol.StreamRecord;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Commits an operator's resolution only between calls, because the reply to a call in flight could
@@ -85,7 +90,10 @@ public final class ResolutionGate {
     OpenObligation obligation = findObligation(command);
     var resolution =
         new Resolution(
-            command, onResult, context.getMonotonicNs() + MAX_WAIT_NS, commandDeadlineMs,
+            command,
+            onResult,
+            context.getMonotonicNs() + MAX_WAIT_NS,
+            commandDeadlineMs,
             obligation == null ? 0 : obligation.getHistory().getAttemptCount());
     if (!tryFinish(resolution)) {
       waiting.add(resolution);
@@ -119,6 +127,14 @@ public final class ResolutionGate {
     String stream = resolution.command().getStream();
     long offset = resolution.command().getOperator().getResolve().getOffset();
     OpenObligation head = findObligation(resolution.command());
+    Outcome finding = resolution.command().getOperator().getResolve().getOutcome();
+    boolean isDenial = OutcomeResolutions.deniesEffect(finding);
+    long lapseMs =
+        head == null && isDenial ? getRemainingLapseMs(new StreamKeys(stream), offset) : 0;
+    if (lapseMs > 0) {
+      resolution.onResult().accept(createEarlyDenialError(Math.ceilDiv(lapseMs, 1000), ""));
+      return true;
+    }
     if (head == null || head.hasPreviousOffset()) {
       context.batcher().submit(resolution.command(), resolution.onResult());
       return true;
@@ -131,13 +147,11 @@ public final class ResolutionGate {
       lanes.markLane(lane);
     }
     HeadProgress progress = lane.getProgress(offset);
-    Outcome finding = resolution.command().getOperator().getResolve().getOutcome();
-    boolean isDenial =
-        finding.getCause() != Cause.CAUSE_NONE && finding.getCause() != Cause.CAUSE_OUTCOME_UNKNOWN;
+
     long earliestDenialNs = isDenial ? getEarliestDenialNs(progress, head) : Long.MIN_VALUE;
     if (earliestDenialNs > nowNs) {
       progress.awaitsDenial = true;
-      
+
       lanes.markLane(lane);
       resolution.onResult().accept(rejectEarlyDenial(head, earliestDenialNs - nowNs));
       return true;
@@ -228,13 +242,58 @@ public final class ResolutionGate {
         delayNs < remainingNs
             ? " (it can take up to %d s)".formatted(Math.ceilDiv(remainingNs, SECONDS.toNanos(1)))
             : "";
+    return createEarlyDenialError(
+        Math.ceilDiv(delayNs, SECONDS.toNanos(1)),
+        worstCase + ". To free its lane now, resolve the obligation as outcome_unknown");
+  }
+
+  private static CommandResult createEarlyDenialError(long delaySeconds, String suffix) {
     return new CommandResult.Rejected(
         ErrorCode.ERROR_CODE_CONFLICT,
-        "A request can still take effect, or its effect may not be visible yet. Try again in "
-            + Math.ceilDiv(delayNs, SECONDS.toNanos(1))
-            + " s"
-            + worstCase
-            + ", or resolve the obligation as outcome_unknown and then record your finding");
+        "A request can still take effect, or its effect may not be visible yet. Try again in %d s%s"
+            .formatted(delaySeconds, suffix));
+  }
+
+  /**
+   * Returns for how long an attempt that an unknown outcome has left open can take effect unseen.
+   * The state machine times the lost requests of withheld work.
+   */
+  private long getRemainingLapseMs(StreamKeys keys, long offset) {
+    PartitionState state = context.state();
+    StreamRecord record =
+        state.log.isTrimmed(keys, offset) ? null : state.log.findStoredRecord(keys, offset);
+    if (record == null
+        || !record.getObligationRecorded().hasSettledOffset()
+        || record.getObligationRecorded().getRestoreMark().getWithheld()) {
+      return 0;
+    }
+    StreamRecord outcome =
+        state.log.getStoredRecord(keys, record.getObligationRecorded().getSettledOffset());
+    ObligationSettled settled = outcome.getObligationSettled();
+    if (settled.getOutcome().getCause() != Cause.CAUSE_OUTCOME_UNKNOWN) {
+      return 0;
+    }
+    ProviderDefinition provider = state.getCurrentProvider(settled.getProvider());
+    Contract contract = provider.getContract();
+    long waitMs = contract.hasRequestLifetimeMs() ? LapseClock.getWaitMs(contract) : 0;
+    long endMs = 0;
+    for (Attempt attempt : settled.getHistory().getAttemptsList()) {
+      if (attempt.getOpen()) {
+        boolean hasStopped =
+            attempt.getCallClosed()
+                || (attempt.hasStoppedForMs() && attempt.getStoppedForMs() >= 0)
+                || lapseClock.checkStopped(attempt.getSender());
+        long stopMs =
+            hasStopped
+                ? Math.min(
+                    outcome.getTimeMs(),
+                    attempt.getStartedAtMs() + Contracts.getMaxCallMs(provider))
+                : attempt.getStartedAtMs()
+                    + NANOSECONDS.toMillis(LapseClock.getMaxSendDelayNs(provider));
+        endMs = Math.max(endMs, stopMs + waitMs);
+      }
+    }
+    return endMs - context.getTimeRange().earliestMs();
   }
 
   /** Lookups and aborts are not committed, so only their timeout shows that they have ended. */

@@ -11,6 +11,7 @@ import dev.surety.core.port.Permit;
 import dev.surety.core.state.CommandResult;
 import dev.surety.core.state.PartitionState;
 import dev.surety.core.state.StreamKeys;
+import dev.surety.protocol.Cause;
 import dev.surety.protocol.Command;
 import dev.surety.protocol.EventOutput;
 import dev.surety.protocol.ObligationRequest;
@@ -115,6 +116,14 @@ final class SendReserver {
   }
 
   Status checkHead(Lane lane, OpenObligation head, Step step) {
+    // Old images or a fenced cluster would end work that the continuing history has not withdrawn.
+    // A deadline passes in every history.
+    if (step == Step.ABORT
+        && head.getWithdrawalCause() != Cause.CAUSE_DEADLINE
+        && !(barrier.hasLease() && barrier.isArchived(head.getBarrierIndex()))) {
+      lanes.markAfterUpload(lane, head.getBarrierIndex());
+      return Status.WAITING;
+    }
     if ((step != Step.SEND && step != Step.PREPARE) || permitsRequest(context, head)) {
       return Status.PERMITTED;
     }

@@ -1,13 +1,13 @@
 package dev.surety.core.reconcile;
 
-import dev.surety.core.state.CommandResult;
 import dev.surety.core.leader.LeaderContext;
 import dev.surety.core.obligation.SentPositions;
+import dev.surety.core.state.CommandResult;
 import dev.surety.core.state.PartitionState;
 import dev.surety.core.state.StreamKeys;
 import dev.surety.core.state.Table;
-import dev.surety.core.store.Key;
 import dev.surety.core.store.BufferedStore;
+import dev.surety.core.store.Key;
 import dev.surety.core.trace.ObligationSpans;
 import dev.surety.protocol.AppendRequest;
 import dev.surety.protocol.CheckSentEvent;
@@ -122,7 +122,10 @@ final class SentEventChecker {
     PartitionRequest lookup = createLookup(keys, offset);
     long byteCount = LOOKUP_OVERHEAD_BYTES + (long) lookup.getSerializedSize();
     runningBytes += byteCount;
-    context.ports().peers().sendToStream(lookup, response -> handleResponse(key, check, byteCount, response));
+    context
+        .ports()
+        .peers()
+        .sendToStream(lookup, response -> handleResponse(key, check, byteCount, response));
   }
 
   private PartitionRequest createLookup(StreamKeys keys, long offset) {
@@ -134,7 +137,8 @@ final class SentEventChecker {
                 .addEvents(
                     SentEvents.createEvent(
                         keys.getStream(),
-                        ObligationSpans.addSpanContext(context.ports(), keys.getStream(), offset, recorded)))
+                        ObligationSpans.addSpanContext(
+                            context.ports(), keys.getStream(), offset, recorded)))
                 .setSent(
                     SentBatch.newBuilder()
                         .setSourceStream(keys.getStream())
@@ -148,9 +152,12 @@ final class SentEventChecker {
   /** An erased target lacks nothing that it should have. The next pass repeats a failed lookup. */
   private void handleResponse(
       Key key, CheckSentEvent.Builder check, long byteCount, PartitionResponse response) {
-    if (response.hasAppend() || response.getError().getCode() == ErrorCode.ERROR_CODE_UNDELIVERABLE) {
+    if (response.hasAppend()
+        || response.getError().getCode() == ErrorCode.ERROR_CODE_UNDELIVERABLE) {
       submitCheck(
-          key, check.setMissing(response.hasAppend() && response.getAppend().getOffsetsCount() == 0), byteCount);
+          key,
+          check.setMissing(response.hasAppend() && response.getAppend().getOffsetsCount() == 0),
+          byteCount);
     } else {
       finishCheck(key, byteCount);
     }

@@ -33,7 +33,7 @@ public final class ReceiveApplier {
     SentBatch batch = request.getSent();
     if (batch.getLookupOnly()) {
       return AppendApplier.hasEvent(stream, request.getEvents(0))
-          || !listReceivedOffsets(stream.state, stream.keys, batch).isEmpty()
+              || !listReceivedOffsets(stream.state, stream.keys, batch).isEmpty()
           ? new CommandResult.Applied(List.of(batch.getOrigins(0).getSourceOffset()))
           : CommandResult.APPLIED;
     }
@@ -77,7 +77,10 @@ public final class ReceiveApplier {
     ReceivedPosition position =
         state.store.get(
             createPositionKey(keys, batch.getSourceStream()), ReceivedPosition.parser());
-    long receivedOffset = batch.getLookupOnly() && !batch.getChecksPosition() ? -1 : getReceivedOffset(position, batch);
+    long receivedOffset =
+        batch.getLookupOnly() && !batch.getChecksPosition()
+            ? -1
+            : getReceivedOffset(position, batch);
     return batch.getOriginsList().stream()
         .map(SentBatch.Origin::getSourceOffset)
         .takeWhile(offset -> offset <= receivedOffset)

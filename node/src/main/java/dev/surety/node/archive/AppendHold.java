@@ -41,9 +41,9 @@ final class AppendHold {
   /** The timeout counts from the first call that finds the start unchecked. */
   boolean holdsAppends(ClusterMetadata current, long nowNs) {
     if (isObsolete) {
- return true;
- }
- if (!current.hasArchive() || (hasJoined && !ArchiveRules.hasUncheckedStart(current))) {
+      return true;
+    }
+    if (!current.hasArchive() || (hasJoined && !ArchiveRules.hasUncheckedStart(current))) {
       return false;
     }
     synchronized (this) {
@@ -51,7 +51,8 @@ final class AppendHold {
         startCount = current.getConfiguration().getUnprovedStartCount();
         startNs = nowNs;
       }
-      return nowNs - startNs < (hasFailed && !hasJoined ? TIMEOUT_AFTER_FAILURE : TIMEOUT).toNanos();
+      return nowNs - startNs
+          < (hasFailed && !hasJoined ? TIMEOUT_AFTER_FAILURE : TIMEOUT).toNanos();
     }
   }
 }

@@ -1,10 +1,10 @@
 package dev.surety.node.archive;
 
-import dev.surety.archive.proto.Terminal;
 import dev.surety.archive.Archive;
 import dev.surety.archive.ArchiveException;
 import dev.surety.archive.proto.History;
 import dev.surety.archive.proto.Run;
+import dev.surety.archive.proto.Terminal;
 import dev.surety.core.metadata.Groups;
 import dev.surety.core.port.Clock;
 import dev.surety.node.FailureHandler;
@@ -56,6 +56,7 @@ public final class ArchiveAgent implements AutoCloseable {
 
   private final String nodeId;
   private final Clock clock;
+  private final ArchiveClock dates;
   private final MetadataService metadata;
   private final ClusterView view;
   private final ReplicaSet replicas;
@@ -87,15 +88,18 @@ public final class ArchiveAgent implements AutoCloseable {
       MetadataService metadata,
       ClusterView view,
       ReplicaSet replicas,
-      SnapshotTransfers transfers, VerdictFile verdicts, FailureHandler failures) {
+      SnapshotTransfers transfers,
+      VerdictFile verdicts,
+      FailureHandler failures) {
     this.verdicts = verdicts;
     this.nodeId = nodeId;
     this.clock = clock;
+    dates = new ArchiveClock(clock);
     this.metadata = metadata;
     this.view = view;
     this.replicas = replicas;
     this.failures = failures;
-    dependencies = new GroupUploader.Dependencies(executor, transfers, metadata, verdicts);
+    dependencies = new GroupUploader.Dependencies(executor, transfers, metadata, verdicts, dates);
     disableRecorder = new DisableRecorder(metadata, executor);
   }
 
@@ -186,7 +190,7 @@ public final class ArchiveAgent implements AutoCloseable {
       closeArchive();
     }
     disableRecorder.runPending();
-    if (!current.hasArchive() || !isRecoveryRuledOut) {
+    if (!current.hasArchive() || !isRecoveryRuledOut || !clock.isConfirmed()) {
       return null;
     }
     holdsAppends(); // The timeout runs while the store is asked, also without appends.
@@ -214,10 +218,13 @@ public final class ArchiveAgent implements AutoCloseable {
     private final Map<Integer, Long> reportedLagsMs = new HashMap<>();
     private @Nullable ArchiveSession session;
 
+    /** Kept when a later step of the join fails, because no run is ever removed. */
+    private volatile @Nullable Run joinedRun;
+
     EnabledArchive(ArchiveSettings settings) {
       requestId = settings.getRequestId();
-      archive = Archive.openArchive(settings.getUrl());
-      controller = new ArchiveController(archive, metadata, executor);
+      archive = Archive.openArchive(settings.getUrl(), Archive.PARALLELISM, dates);
+      controller = new ArchiveController(archive, metadata, executor, dates);
     }
 
     boolean isCurrent(ClusterMetadata current) {
@@ -248,7 +255,7 @@ public final class ArchiveAgent implements AutoCloseable {
       }
       if (uploaders.containsKey(Groups.METADATA)) {
         controller.runPending(
-            status, session == null ? null : session.getHistory(), clock.getWallMs());
+            status, session == null ? null : session.getHistory(), dates.millis());
       }
       return describeProgress();
     }
@@ -260,8 +267,13 @@ public final class ArchiveAgent implements AutoCloseable {
             "history %d is of another cluster. Every node needs the same directory or bucket"
                 .formatted(number));
       }
-      Run run = archive.joinHistory(history, nodeId);
+      Run run = joinedRun;
+      if (run == null) {
+        run = archive.joinHistory(history, nodeId);
+        joinedRun = run;
+      }
       archive.fenceEarlierRuns(history, run);
+      archive.readCuts(history); // Caches the runs that have ended, which a failover then skips.
       return new Membership(history, run);
     }
 
@@ -273,7 +285,9 @@ public final class ArchiveAgent implements AutoCloseable {
         appendHold.setObsolete(true);
         boolean isConfirmed = metadata.readCurrentMetadata().join().hasMetadata();
         if (isCurrent(metadata.getMetadata())) {
-          throw isClusterReplaced(historyNumber, isConfirmed) ? verdicts.recordVerdict(fence) : fence;
+          throw isClusterReplaced(historyNumber, isConfirmed)
+              ? verdicts.recordVerdict(fence)
+              : fence;
         }
         appendHold.setObsolete(false);
       }
@@ -330,7 +344,7 @@ public final class ArchiveAgent implements AutoCloseable {
           return; // The entries may follow a recovery, and belong to the next history.
         }
         isRequested |= uploader.offerEntries(joined);
-        uploader.runPending(joined, configuration, clock.getWallMs());
+        uploader.runPending(joined, configuration, dates.millis());
       }
       if (isRequested) {
         joined.getWriter().requestUpload();

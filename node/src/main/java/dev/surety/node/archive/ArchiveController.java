@@ -5,13 +5,16 @@ import dev.surety.archive.proto.History;
 import dev.surety.core.metadata.ArchiveRules;
 import dev.surety.core.metadata.Groups;
 import dev.surety.core.metadata.PurgeRounds;
+import dev.surety.core.metadata.RecoveryHistory;
 import dev.surety.node.MetadataService;
 import dev.surety.protocol.AdvanceArchive;
 import dev.surety.protocol.ArchivePurge;
 import dev.surety.protocol.ArchiveSettings;
 import dev.surety.protocol.ClusterConfiguration;
 import dev.surety.protocol.ClusterMetadata;
+import dev.surety.protocol.GroupProgress;
 import dev.surety.protocol.MetadataCommand;
+import dev.surety.protocol.Rule;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
@@ -28,14 +31,23 @@ import org.slf4j.LoggerFactory;
 final class ArchiveController {
   private static final Logger LOG = LoggerFactory.getLogger(ArchiveController.class);
 
+  /** An idle group is uploaded each second. */
+  private static final long STALL_LAG_MS = 2_000;
+
+  /** The same while no request has failed yet, as with a store that hangs. */
+  private static final long SILENT_STALL_LAG_MS = 10_000;
+
   private final Archive archive;
   private final MetadataService metadata;
+  private final ArchiveClock dates;
   private final BackgroundTask<History> historyTask;
   private final BackgroundTask<Long> deletionTask;
   private CompletableFuture<?> submission = CompletableFuture.completedFuture(null);
   private long lastDeletionMs;
 
-  ArchiveController(Archive archive, MetadataService metadata, ExecutorService executor) {
+  ArchiveController(
+      Archive archive, MetadataService metadata, ExecutorService executor, ArchiveClock dates) {
+    this.dates = dates;
     this.archive = archive;
     this.metadata = metadata;
     historyTask = new BackgroundTask<>(executor, "start the archive");
@@ -52,7 +64,11 @@ final class ArchiveController {
     if (!submission.isDone()) {
       return;
     }
-    if (settings.getHistoryNumber() == 0) {
+    boolean isStalled = isStalled(status, settings.getStalled());
+    if (isStalled != settings.getStalled()
+        && Rule.RECORDED_STALLS.holdsAt(configuration.getFeatureVersion())) {
+      submitStep(step.setStalled(isStalled));
+    } else if (settings.getHistoryNumber() == 0) {
       History started = historyTask.pollResult(() -> startHistory(status.metadata()));
       if (started != null) {
         submitStep(step.setHistoryNumber(started.getNumber()));
@@ -74,11 +90,23 @@ final class ArchiveController {
       ArchivePurge purge = PurgeRounds.planStep(settings, status.getAllProgress(), nowMs);
       if (purge != null) {
         submitStep(step.setPurge(purge));
-      } else if (nowMs - lastDeletionMs >= PurgeRounds.getDeletionIntervalMs(settings)
+      } else if (Math.abs(nowMs - lastDeletionMs) >= PurgeRounds.getDeletionIntervalMs(settings)
           || deletionTask.isRunning()) {
         deleteExpired(history, settings, nowMs);
       }
     }
+  }
+
+  /** A stall ends only when every group has caught up, so that it outlasts a change of leader. */
+  private static boolean isStalled(ArchiveStatus status, boolean wasStalled) {
+    long lagMs =
+        status.groups().values().stream().mapToLong(GroupProgress::getLagMs).max().orElse(0);
+    if (wasStalled) {
+      return lagMs >= STALL_LAG_MS
+          || !status.holdsForAllGroups(group -> group.getArchivedIndex() > 0);
+    }
+    return status.metadata().getArchive().getExactFromMs() > 0
+        && lagMs >= (status.errors().isEmpty() ? SILENT_STALL_LAG_MS : STALL_LAG_MS);
   }
 
   String getError() {
@@ -98,12 +126,16 @@ final class ArchiveController {
     if (!current.getArchive().getRequestId().equals(requestId)) {
       throw new IOException("the metadata group has not confirmed the archive's settings");
     }
+    // As between diverged recoveries, the later one is the operator's last decision.
     return archive.startHistory(
-        known.getConfiguration().getClusterId(), Groups.listGroups(known), requestId);
+        known.getConfiguration().getClusterId(),
+        Groups.listGroups(known),
+        requestId,
+        restore -> restore.getCreationTimeMs() <= RecoveryHistory.getLastTimeMs(known));
   }
 
   private void deleteExpired(History history, ArchiveSettings settings, long nowMs) {
-    Long purgeNumber = deletionTask.pollResult(() -> deleteObjects(history, settings, nowMs));
+    Long purgeNumber = deletionTask.pollResult(() -> deleteObjects(history, settings));
     if (!deletionTask.isRunning()) {
       lastDeletionMs = nowMs;
     }
@@ -116,10 +148,10 @@ final class ArchiveController {
   }
 
   /** Returns the last round of purges that has finished, or 0 if none is pending. */
-  private long deleteObjects(History history, ArchiveSettings settings, long nowMs)
-      throws IOException {
+  private long deleteObjects(History history, ArchiveSettings settings) throws IOException {
     long count =
-        archive.deleteExpired(history, Instant.ofEpochMilli(nowMs - settings.getRetentionMs()));
+        archive.deleteExpired(
+            history, Instant.ofEpochMilli(dates.getEarliestMs() - settings.getRetentionMs()));
     if (count > 0) {
       LOG.atInfo().addKeyValue("count", count).log("Deleted expired objects of the archive");
     }

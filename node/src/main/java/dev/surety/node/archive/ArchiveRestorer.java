@@ -1,11 +1,11 @@
 package dev.surety.node.archive;
 
-import com.google.protobuf.ByteString;
 import dev.surety.archive.Archive;
 import dev.surety.archive.ArchiveException;
 import dev.surety.archive.proto.History;
 import dev.surety.core.metadata.ArchiveRules;
 import dev.surety.core.metadata.Groups;
+import dev.surety.core.port.Clock;
 import dev.surety.node.FailureHandler;
 import dev.surety.node.ProcessLimits;
 import dev.surety.node.cluster.ClusterOptions;
@@ -56,6 +56,7 @@ public final class ArchiveRestorer implements ControllerRunner.Creator, AutoClos
   private final RaftNode raft;
   private final ClusterView view;
   private final SnapshotTransfers transfers;
+  private final Clock clock;
   private final FailureHandler failures;
   private final ExecutorService executor = BackgroundTask.createExecutor();
   private final BackgroundTask<ClusterMetadata> planTask =
@@ -70,7 +71,9 @@ public final class ArchiveRestorer implements ControllerRunner.Creator, AutoClos
       RaftNode raft,
       ClusterView view,
       SnapshotTransfers transfers,
+      Clock clock,
       FailureHandler failures) {
+    this.clock = clock;
     this.options = options;
     this.raft = raft;
     this.view = view;
@@ -106,7 +109,7 @@ public final class ArchiveRestorer implements ControllerRunner.Creator, AutoClos
           ? describeStep("Verifying the archive", planTask)
           : Objects.requireNonNullElse(controllerStep, "Adopting the cluster's metadata");
     }
-    if (source != null && !isSameRestore(source, current.getArchiveRestore().getSource())) {
+    if (source != null && !isSameRestore(source, current)) {
       throw new IOException(
           "--restore-from needs an empty data directory on every node, but this node or a peer has"
               + " the data of a cluster that these options did not create. To restore, stop every"
@@ -127,9 +130,14 @@ public final class ArchiveRestorer implements ControllerRunner.Creator, AutoClos
     executor.close();
   }
 
-  /** An operator removes --restore-until afterwards, so that a later restore ignores it. */
-  private static boolean isSameRestore(RestoreSource given, RestoreSource recorded) {
-    return given.equals(recorded) || given.equals(recorded.toBuilder().clearUntilMs().build());
+  /** An operator removes --restore-until afterwards, and changes the URL when the archive moves. */
+  private static boolean isSameRestore(RestoreSource given, ClusterMetadata current) {
+    RestoreSource recorded = current.getArchiveRestore().getSource();
+    return given.equals(recorded)
+        || given.equals(recorded.toBuilder().clearUntilMs().build())
+        || (current.hasArchiveRestore()
+            && given.equals(
+                RestoreSource.newBuilder().setUrl(current.getArchive().getUrl()).build()));
   }
 
   /** Repeats {@code work} after the store's failures, and ends the node after any other. */
@@ -161,7 +169,9 @@ public final class ArchiveRestorer implements ControllerRunner.Creator, AutoClos
         UUID.nameUUIDFromBytes(
             (new TreeMap<>(recovery.getSurvivorDiskIdsMap()) + describeSource(source))
                 .getBytes(StandardCharsets.UTF_8));
-    try (Archive archive = Archive.openArchive(source.getUrl(), PARALLELISM)) {
+    try (Archive archive =
+        Archive.openArchive(
+            source.getUrl(), PARALLELISM, () -> Instant.ofEpochMilli(clock.getWallMs()))) {
       Instant until = source.hasUntilMs() ? Instant.ofEpochMilli(source.getUntilMs()) : null;
       // A restore that cannot succeed fences nothing.
       ArchivedGroups groups = archive.verifyBases(until, ArchivedGroups::readGroups);
@@ -171,7 +181,8 @@ public final class ArchiveRestorer implements ControllerRunner.Creator, AutoClos
       History history =
           source.getTestCopy()
               ? groups.plan()
-              : archive.restoreHistory(requestId.toString(), until, groups.datedPlan().toByteString());
+              : archive.restoreHistory(
+                  requestId.toString(), until, groups.datedPlan().toByteString());
       if (!groups.hasCutsOf(history)) {
         groups = ArchivedGroups.readGroups(history, archive.openReader(history));
       }

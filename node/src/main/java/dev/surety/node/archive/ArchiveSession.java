@@ -1,5 +1,7 @@
 package dev.surety.node.archive;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import dev.surety.archive.Archive;
 import dev.surety.archive.ArchiveException;
 import dev.surety.archive.ArchiveWriter;
@@ -7,6 +9,7 @@ import dev.surety.archive.Upload;
 import dev.surety.archive.proto.Cut;
 import dev.surety.archive.proto.History;
 import dev.surety.archive.proto.Run;
+import dev.surety.core.leader.ArchiveBarrier;
 import dev.surety.core.metadata.Groups;
 import dev.surety.core.port.Clock;
 import java.util.Map;
@@ -17,6 +20,9 @@ import org.slf4j.LoggerFactory;
 /** This process's run in one history of the archive. Thread-safe. */
 final class ArchiveSession implements ArchiveWriter.Listener, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ArchiveSession.class);
+
+  /** A longer upload leaves less of its lease than the 1.5 s with which a request starts. */
+  private static final long MAX_UPLOAD_NS = ArchiveBarrier.UPLOAD_LEASE_NS - 1_500_000_000L;
 
   /**
    * The completed uploads.
@@ -69,7 +75,9 @@ final class ArchiveSession implements ArchiveWriter.Listener, AutoCloseable {
     return uploads;
   }
 
-  /** Returns why the upload in flight has failed so far, or an empty string. */
+  /**
+   * Returns why the upload in flight has failed so far or the last was useless, or an empty string.
+   */
   String getError() {
     return error;
   }
@@ -89,7 +97,14 @@ final class ArchiveSession implements ArchiveWriter.Listener, AutoCloseable {
             previous.byteCount() + upload.byteCount(),
             startNs,
             upload.archivedIndexes());
-    if (!error.isEmpty()) {
+    long durationNs = clock.getMonotonicNs() - startNs;
+    if (durationNs >= MAX_UPLOAD_NS) {
+      error =
+          "An upload took %d ms. Effects wait for one that takes less than %d ms"
+              .formatted(NANOSECONDS.toMillis(durationNs), NANOSECONDS.toMillis(MAX_UPLOAD_NS));
+      LOG.warn("{}", error);
+      writer.requestUpload();
+    } else if (!error.isEmpty()) {
       LOG.info("Uploads to the archive have resumed");
       error = "";
     }

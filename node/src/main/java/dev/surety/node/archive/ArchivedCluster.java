@@ -1,11 +1,10 @@
 package dev.surety.node.archive;
 
-import dev.surety.core.restore.RestorePolicy;
-import dev.surety.protocol.ArchiveRestore;
 import dev.surety.archive.Archive;
-import dev.surety.archive.proto.Cut;
 import dev.surety.archive.proto.History;
 import dev.surety.core.metadata.Groups;
+import dev.surety.core.restore.RestorePolicy;
+import dev.surety.protocol.ArchiveRestore;
 import dev.surety.protocol.ClusterConfiguration;
 import dev.surety.protocol.ClusterMetadata;
 import dev.surety.protocol.FeatureVersions;
@@ -62,7 +61,8 @@ public record ArchivedCluster(
    * An unconfirmed restore archives entries too. Their times would hide that the archive was
    * disabled before that restore, and which appends it lacks, so its end times still apply.
    */
-  private static History inheritEndTimes(Archive archive, History plan, History datedPlan, ClusterMetadata archived)
+  private static History inheritEndTimes(
+      Archive archive, History plan, History datedPlan, ClusterMetadata archived)
       throws IOException {
     History.Builder dated = plan.toBuilder();
     limitEndTimes(dated, datedPlan);

@@ -26,11 +26,14 @@ final class ArchivedErasures {
    */
   static Map<Integer, ErasurePage> readMissing(Archive archive, History plan, long newestNumber)
       throws IOException {
+    long firstNumber = findRootNumber(archive, plan);
     Map<Integer, ErasurePage> pages = new TreeMap<>();
     for (int group : plan.getGroupsList()) {
       Map<ByteString, Erasure> missing = new LinkedHashMap<>();
       Set<ByteString> includedIds = new HashSet<>();
-      for (long number = 1; number <= newestNumber && group != Groups.METADATA; number++) {
+      for (long number = firstNumber;
+          number <= newestNumber && group != Groups.METADATA;
+          number++) {
         for (Erasure erasure : readErasures(archive, number, group)) {
           missing.putIfAbsent(erasure.getId(), erasure);
           if (number == plan.getParentNumber()
@@ -45,6 +48,18 @@ final class ArchivedErasures {
       }
     }
     return pages;
+  }
+
+  /**
+   * Returns the ancestor of {@code plan} that began with a running cluster's own state. That state
+   * has every earlier erasure, except those that a recovery gave up, whose names may be in use.
+   */
+  private static long findRootNumber(Archive archive, History plan) throws IOException {
+    History history = plan;
+    while (history.getParentNumber() > 0) {
+      history = archive.readHistory(history.getParentNumber());
+    }
+    return history.getNumber();
   }
 
   private static List<Erasure> readErasures(Archive archive, long historyNumber, int group)

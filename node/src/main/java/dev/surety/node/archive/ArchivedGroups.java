@@ -1,8 +1,8 @@
 package dev.surety.node.archive;
 
-import dev.surety.archive.proto.Cut;
 import com.google.protobuf.CodedInputStream;
 import dev.surety.archive.RestoreReader;
+import dev.surety.archive.proto.Cut;
 import dev.surety.archive.proto.History;
 import dev.surety.core.apply.ConfigurationApplier;
 import dev.surety.core.metadata.Groups;
@@ -28,7 +28,10 @@ import java.util.TreeMap;
  * @param datedPlan {@code plan}, whose cuts have every entry that committed before their times
  */
 public record ArchivedGroups(
-    History plan, ClusterMetadata metadata, Map<Integer, ClusterConfiguration> configurations, History datedPlan) {
+    History plan,
+    ClusterMetadata metadata,
+    Map<Integer, ClusterConfiguration> configurations,
+    History datedPlan) {
   /** Reads and checks every entry after the bases. Blocks, and writes nothing to the archive. */
   public static ArchivedGroups readGroups(History plan, RestoreReader reader) throws IOException {
     ClusterMetadata.Builder metadata = readMetadataBase(reader).toBuilder();

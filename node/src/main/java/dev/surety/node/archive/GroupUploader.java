@@ -41,7 +41,11 @@ final class GroupUploader {
 
   /** What the uploaders of one node share. */
   record Dependencies(
-      ExecutorService executor, SnapshotTransfers transfers, MetadataService metadata, VerdictFile verdicts) {}
+      ExecutorService executor,
+      SnapshotTransfers transfers,
+      MetadataService metadata,
+      VerdictFile verdicts,
+      ArchiveClock dates) {}
 
   private final Dependencies dependencies;
   private final int group;
@@ -216,18 +220,25 @@ final class GroupUploader {
       return;
     }
     if (result.verdict() == LogCheck.Verdict.LACKS_DISABLE) {
-      throw dependencies.verdicts().recordVerdict(new IOException(
-          "the disks are copies from before `surety archive disable`. Start every node with"
-              + " --restore"));
+      throw dependencies
+          .verdicts()
+          .recordVerdict(
+              new IOException(
+                  "the disks are copies from before `surety archive disable`. Start every node with"
+                      + " --restore"));
     }
     if (result.verdict() == LogCheck.Verdict.LACKS_ENTRIES) {
-      throw dependencies.verdicts().recordVerdict(new IOException(
-          ("the log of %s lacks entries that the archive has, so the disks are old copies. Start"
-                  + " every node on an empty data directory with --restore-from %s")
-              .formatted(
-                  Groups.getName(group),
-                  dependencies.metadata().getMetadata().getArchive().getUrl())));
+      throw dependencies
+          .verdicts()
+          .recordVerdict(
+              new IOException(
+                  ("the log of %s lacks entries that the archive has, so the disks are old copies. Start"
+                          + " every node on an empty data directory with --restore-from %s")
+                      .formatted(
+                          Groups.getName(group),
+                          dependencies.metadata().getMetadata().getArchive().getUrl())));
     }
+    dependencies.dates().recordPassedTime(result.cutTimeMs());
     deliveredIndex = result.deliveredIndex();
     if (result.cutIndex() < 0) {
       gapEndIndex = deliveredIndex;
@@ -248,7 +259,7 @@ final class GroupUploader {
     return gapEndIndex >= 0
         || (status.getConfigurationVersion() >= configuration.getVersion()
             && erasures.isRewritten(settings)
-            && (nowMs - baseTimeMs >= BASE_INTERVAL.toMillis()
+            && (Math.abs(nowMs - baseTimeMs) >= BASE_INTERVAL.toMillis()
                 || erasures.isBaseDue(settings)
                 || baseFeatureVersion < configuration.getFeatureVersion()
                 || logBytesSinceBase

@@ -26,7 +26,8 @@ record LogCheck(ArchiveSession session, int group, ReplicatedLog log, MetadataSe
    *
    * @param cutIndex negative if the archive cannot restore the group yet
    */
-  record Result(long cutIndex, long deliveredIndex, @Nullable Base base, Verdict verdict) {}
+  record Result(
+      long cutIndex, long cutTimeMs, long deliveredIndex, @Nullable Base base, Verdict verdict) {}
 
   enum Verdict {
     CURRENT,
@@ -39,7 +40,7 @@ record LogCheck(ArchiveSession session, int group, ReplicatedLog log, MetadataSe
   /** Blocks. Fails unless the replica still leads. */
   Result runCheck() throws IOException, InterruptedException, ExecutionException {
     if (lacksDisable()) {
-      return new Result(-1, 0, null, Verdict.LACKS_DISABLE);
+      return new Result(-1, 0, 0, null, Verdict.LACKS_DISABLE);
     }
     long offset = session.getIndexOffset(group);
     Cut cut = session.getArchive().readCuts(session.getHistory()).get(group);
@@ -53,7 +54,11 @@ record LogCheck(ArchiveSession session, int group, ReplicatedLog log, MetadataSe
             || (base != null && base.getIndex() - offset > deliveredIndex)
             || (cut != null && !hasLastEntries(cut.getIndex(), offset));
     return new Result(
-        cutIndex, deliveredIndex, base, lacksEntries ? Verdict.LACKS_ENTRIES : Verdict.CURRENT);
+        cutIndex,
+        cut == null ? 0 : cut.getTimeMs(),
+        deliveredIndex,
+        base,
+        lacksEntries ? Verdict.LACKS_ENTRIES : Verdict.CURRENT);
   }
 
   /** The mark follows the commit of a disable, so current metadata has that commit. */

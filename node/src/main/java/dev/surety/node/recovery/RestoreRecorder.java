@@ -158,6 +158,10 @@ public final class RestoreRecorder {
                         .addKeyValue("nodes", String.join(",", command.getDiskIdsMap().keySet()))
                         .log(
                             "The cluster was restored from copies; every provider is paused until an operator resumes it");
+                    if (!response.getMetadata().hasArchive()) {
+                      LOG.warn(
+                          "The copies have no archive enabled. If one was enabled after they were taken, enable it again before you resume a provider");
+                    }
                   }
                 });
   }

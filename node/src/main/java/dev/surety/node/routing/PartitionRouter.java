@@ -1,7 +1,5 @@
 package dev.surety.node.routing;
 
-import java.util.function.Consumer;
-import java.util.function.BooleanSupplier;
 import dev.surety.core.port.Clock;
 import dev.surety.core.query.Responses;
 import dev.surety.core.stream.OffsetConflicts;
@@ -30,6 +28,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -188,7 +188,8 @@ public final class PartitionRouter implements RequestRouter {
     var reply = new CompletableFuture<byte[]>();
     for (int index = 0; index < responses.length; index++) {
       int position = index;
-      submitLocally(batch.getPartition(),
+      submitLocally(
+          batch.getPartition(),
           batch.getRequests(index),
           response -> {
             responses[position] = response;

@@ -1,6 +1,5 @@
 package dev.surety.node.server;
 
-import dev.surety.node.archive.VerdictFile;
 import dev.surety.core.control.ClusterController;
 import dev.surety.core.effect.Contracts;
 import dev.surety.core.metadata.Groups;
@@ -16,6 +15,7 @@ import dev.surety.node.WorkerRegistry;
 import dev.surety.node.archive.ArchiveAgent;
 import dev.surety.node.archive.ArchiveRestorer;
 import dev.surety.node.archive.SnapshotTransfers;
+import dev.surety.node.archive.VerdictFile;
 import dev.surety.node.cluster.ClusterOptions;
 import dev.surety.node.cluster.ClusterView;
 import dev.surety.node.cluster.ControllerRunner;
@@ -227,8 +227,9 @@ public final class ClusterAgent implements AutoCloseable {
     var soleReplicas =
         new SoleReplicaCheck(options, process.bootId(), raft, view, metadata, replicas);
     var transfers = new SnapshotTransfers(directory.getTransferDirectory(), storage);
-    restorer = new ArchiveRestorer(options, raft, view, transfers, failures);
-    archive = new ArchiveAgent(nodeId, clock, metadata, view, replicas, transfers, verdicts, failures);
+    restorer = new ArchiveRestorer(options, raft, view, transfers, clock, failures);
+    archive =
+        new ArchiveAgent(nodeId, clock, metadata, view, replicas, transfers, verdicts, failures);
     router.setAppendHold(archive::holdsAppends);
     raft.setRetention(archive::getRetainedIndex);
     purger =

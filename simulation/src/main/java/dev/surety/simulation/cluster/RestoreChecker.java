@@ -37,6 +37,9 @@ final class RestoreChecker {
   /** The old obligations that have settled unfulfilled since the last restore. */
   private final Set<ObligationId> withheldIds = new HashSet<>();
 
+  /** The copies and reruns of old work since the last restore. Only their outcomes are old. */
+  private final Set<ObligationId> copyIds = new HashSet<>();
+
   /** Since the last restore. */
   private final Set<ObligationId> deniedIds = new HashSet<>();
 
@@ -62,6 +65,7 @@ final class RestoreChecker {
     getOldOffsets(stream).set(0, keptCount);
     backupRecordCounts.put(stream, keptCount);
     withheldIds.clear();
+    copyIds.clear();
     deniedIds.clear();
     confirmedTimers.clear();
   }
@@ -136,7 +140,8 @@ final class RestoreChecker {
       }
       case PROCESSOR_PARKED, BODY_NOT_SET -> {}
     }
-    getOldOffsets(stream).set(records.size(), causeOffset >= 0 && isOld(stream, causeOffset));
+    getOldOffsets(stream)
+        .set(records.size(), causeOffset >= 0 && descendsFromOld(stream, causeOffset));
   }
 
   /** The backup can have the pending abort of an unused handle, whose obligation has settled. */
@@ -183,6 +188,10 @@ final class RestoreChecker {
         settled);
   }
 
+  private boolean descendsFromOld(String stream, long offset) {
+    return isOld(stream, offset) || copyIds.contains(new ObligationId(stream, offset));
+  }
+
   private boolean isInBackup(ObligationId id) {
     return id.offset() < backupRecordCounts.getOrDefault(id.stream(), 0);
   }
@@ -195,12 +204,16 @@ final class RestoreChecker {
           !isOld(stream, original.offset()) || isDenied(original),
           "old work is resubmitted without a denial",
           original);
+      if (descendsFromOld(stream, original.offset())) {
+        copyIds.add(new ObligationId(stream, records.size()));
+      }
       return -1;
     }
     if (!recorded.getRerun()) {
       return recorded.getSourceOffset();
     }
     if (isOld(stream, recorded.getSourceOffset())) {
+      copyIds.add(new ObligationId(stream, records.size()));
       require(
           deniedIds.stream()
               .filter(id -> id.stream().equals(stream))

@@ -4,6 +4,7 @@ import dev.surety.archive.Archive;
 import dev.surety.archive.ArchiveException;
 import dev.surety.archive.proto.History;
 import dev.surety.core.metadata.MetadataRules;
+import dev.surety.core.metadata.RecoveryHistory;
 import dev.surety.node.archive.ArchiveRestorer;
 import dev.surety.node.archive.ArchiveStatus;
 import dev.surety.node.archive.ArchivedCluster;
@@ -107,7 +108,9 @@ public final class ArchiveRoutes {
                     .formatted(newest.getClusterId()));
           }
           if (newest != null && !metadata.hasArchive()) {
-            requireNotReplaced(archive, newest, metadata);
+            String ownId =
+                History.parseFrom(metadata.getArchiveRestore().getHistory()).getRequestId();
+            archive.requireNotReplaced(newest, restore -> restore.getRequestId().equals(ownId));
             requireDisabled(archive, newest, metadata);
           }
           archive.probeStore();
@@ -115,9 +118,15 @@ public final class ArchiveRoutes {
         });
   }
 
-  /** A new history would replace one that may be newer than the disks. */
+  /**
+   * A new history would replace one that may be newer than the disks, unless a later recovery has
+   * given that up.
+   */
   private static void requireDisabled(Archive archive, History newest, ClusterMetadata metadata)
       throws IOException {
+    if (RecoveryHistory.getLastTimeMs(metadata) > newest.getCreationTimeMs()) {
+      return;
+    }
     // A history that no node has joined has no data. A disable can precede the record of its start.
     if (newest.getParentNumber() == 0 && archive.listRuns(newest).isEmpty()) {
       if (newest.getNumber() > 1) {
@@ -132,23 +141,6 @@ public final class ArchiveRoutes {
                   + " end. If they are old copies, start empty nodes with --restore-from. Otherwise"
                   + " use an empty directory or prefix")
               .formatted(Instant.ofEpochMilli(newest.getCreationTimeMs())));
-    }
-  }
-
-  /** A restored cluster has the id of the old one, whose next history would fence it. */
-  private static void requireNotReplaced(Archive archive, History newest, ClusterMetadata metadata)
-      throws IOException {
-    History restore = newest;
-    while (restore.getParentNumber() == 0 && restore.getNumber() > 1) {
-      restore = archive.readHistory(restore.getNumber() - 1);
-    }
-    History own = History.parseFrom(metadata.getArchiveRestore().getHistory());
-    if (restore.getParentNumber() > 0 && !restore.getRequestId().equals(own.getRequestId())) {
-      throw new ApiException(
-          409,
-          ("url: another cluster was restored from this archive at %s, and would be fenced. Stop"
-                  + " one of the two. To keep this one, use an empty directory or prefix")
-              .formatted(Instant.ofEpochMilli(restore.getCreationTimeMs())));
     }
   }
 
@@ -202,15 +194,15 @@ public final class ArchiveRoutes {
                   Archive.Verification objects = archive.verifyRestore(null);
                   History plan = objects.plan();
                   ArchivedGroups groups = ArchivedGroups.readGroups(plan, archive.openReader(plan));
-                  return new Verified(
-                      objects, ArchivedCluster.readCluster(archive, plan, groups));
+                  return new Verified(objects, ArchivedCluster.readCluster(archive, plan, groups));
                 })
             .whenComplete((_, _) -> isVerifying.set(false)),
         (json, verified) -> {
           json.writeNumberField("base_bytes", verified.objects().baseBytes());
           json.writeNumberField("entry_count", verified.objects().entryCount());
           json.writeNumberField("entry_bytes", verified.objects().entryBytes());
-          ArchiveJson.writeCuts(json, verified.cluster().datedHistory(), verified.cluster().lossReason());
+          ArchiveJson.writeCuts(
+              json, verified.cluster().datedHistory(), verified.cluster().lossReason());
         });
   }
 
