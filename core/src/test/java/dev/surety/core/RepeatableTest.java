@@ -11,20 +11,26 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.surety.core.leader.PartitionSettings;
+import dev.surety.protocol.Cause;
 import dev.surety.protocol.Contract;
 import dev.surety.protocol.Evidence;
 import dev.surety.protocol.EvidenceKind;
 import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.ObligationView;
+import dev.surety.protocol.OperatorRequest;
 import dev.surety.protocol.Outcome;
+import dev.surety.protocol.OutcomeKind;
 import dev.surety.protocol.PartitionRequest;
 import dev.surety.protocol.PartitionResponse;
+import dev.surety.protocol.ResolveDoubt;
 import dev.surety.protocol.WaitReason;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RepeatableTest extends EffectTestBase {
   private static final Contract REPEATABLE =
@@ -60,6 +66,28 @@ class RepeatableTest extends EffectTestBase {
     fixture.append("s", PartitionFixture.createEvent("second", "s"));
 
     assertThat(countCalls(CALL_KIND_SEND)).isEqualTo(3);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"OUTCOME_KIND_FULFILLED, CAUSE_NONE", "OUTCOME_KIND_FAILED, CAUSE_OUTCOME_UNKNOWN"})
+  void operatorsDecisionHoldsTheLaneUntilTheUnansweredRequestsHaveLapsed(
+      OutcomeKind kind, Cause cause) {
+    startPartition(REPEATABLE, EVIDENCE_KIND_UNKNOWN, EVIDENCE_KIND_UNKNOWN);
+    recordObligation("s");
+    var outcome = Outcome.newBuilder().setKind(kind).setCause(cause);
+    fixture.operate(
+        "s",
+        OperatorRequest.newBuilder()
+            .setResolve(ResolveDoubt.newBuilder().setOffset(1).setOutcome(outcome)));
+    assertThat(fixture.getObligation("s", 1).hasSettled()).isTrue();
+    fixture.calls.clear();
+
+    fixture.append("s", PartitionFixture.createEvent("second", "s"));
+    advanceSeconds(19);
+
+    assertThat(fixture.calls).isEmpty();
+    advanceSeconds(2);
+    assertThat(fixture.calls).isNotEmpty();
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.surety.core;
 
+import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_APPLIED;
 import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_PENDING;
 import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_THROTTLED;
 import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_UNKNOWN;
@@ -7,8 +8,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.surety.core.effect.Resolvers;
 import dev.surety.core.port.CredentialStatus;
+import dev.surety.core.port.ProviderGateway;
+import dev.surety.protocol.OperatorRequest;
+import dev.surety.protocol.PartitionRequest;
 import dev.surety.protocol.RefusalScope;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Obligations whose pinned settings fail without a failed call, and their repin. */
 class ReplacedSettingsTest extends EffectTestBase {
@@ -56,6 +62,28 @@ class ReplacedSettingsTest extends EffectTestBase {
                 .getLast()
                 .getScope())
         .isEqualTo(RefusalScope.REFUSAL_SCOPE_CALL);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, fulfilled/none", "4294967296, outdated_settings"})
+  void repinFetchesTheTokenFirstAndConfirmsNoNewAccountId(long fingerprint, String expectedState) {
+    startPartition(KEYS, EVIDENCE_KIND_UNKNOWN, EVIDENCE_KIND_UNKNOWN);
+    fixture.changeProvider(provider -> provider.putSettings(Resolvers.URL, "old"));
+    recordObligation("s");
+    fixture.credentialStatus = account -> new CredentialStatus(false, "");
+    fixture.credentialFingerprint = ProviderGateway.UNREADABLE_CREDENTIALS;
+    fixture.provider =
+        call -> call.credentialFingerprint() == 1 ? EVIDENCE_KIND_UNKNOWN : EVIDENCE_KIND_APPLIED;
+    var repin = OperatorRequest.newBuilder().setOperator("root").setRepinOffset(1);
+    fixture.partition.handleRequest(
+        PartitionRequest.newBuilder().setStream("s").setOperator(repin).build(), response -> {});
+    fixture.runUntilIdle();
+
+    fixture.credentialFingerprint = fingerprint;
+    fixture.finishResolutions(CredentialStatus.USABLE);
+    advanceSeconds(1);
+
+    assertThat(getState("s")).isEqualTo(expectedState);
   }
 
   private void startPendingWork() {

@@ -5,6 +5,7 @@ import dev.surety.core.effect.Contracts;
 import dev.surety.core.effect.EffectRules;
 import dev.surety.core.effect.PendingReplies;
 import dev.surety.core.effect.ProviderSettings;
+import dev.surety.core.obligation.LaneHoldApplier;
 import dev.surety.core.obligation.ObligationRecovery;
 import dev.surety.core.obligation.ObligationWriter;
 import dev.surety.core.obligation.OutcomeResolutions;
@@ -150,6 +151,7 @@ final class OperatorApplier {
       WithheldApplier.denyObligation(stream, offset, obligation, outcome);
     } else {
       appendAction(createAction("resolve").setObligationOffset(offset));
+      LaneHoldApplier.holdLaneAfterDecision(stream, offset, obligation, outcome);
       ObligationWriter.settleObligation(stream, offset, obligation, outcome);
     }
     return new CommandResult.Applied(List.of(offset));

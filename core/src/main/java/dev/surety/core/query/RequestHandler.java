@@ -27,7 +27,6 @@ import dev.surety.protocol.GetStatisticsRequest;
 import dev.surety.protocol.Limits;
 import dev.surety.protocol.ListFailuresRequest;
 import dev.surety.protocol.OffsetValue;
-import dev.surety.protocol.OpenObligation;
 import dev.surety.protocol.OperatorRequest;
 import dev.surety.protocol.PartitionRequest;
 import dev.surety.protocol.PartitionResponse;
@@ -231,30 +230,17 @@ public final class RequestHandler {
                   case CommandResult.AttemptStarted started ->
                       throw new IllegalStateException("A request caused " + started);
                 });
-    if (command.getOperator().hasRepinOffset()) {
-      addCredentialFingerprint(command);
-    }
     if (command.hasAppend()) {
       appends.submitAppend(
           command,
           onResult,
           error -> onResponse.accept(PartitionResponse.newBuilder().setError(error).build()));
+    } else if (command.getOperator().hasRepinOffset()) {
+      reconciler.getRepinGate().submitRepin(command, onResult);
     } else if (command.getOperator().hasResolve()) {
       reconciler.getResolutionGate().submitResolution(command, deadlineMs, onResult);
     } else {
       context.batcher().submit(command, onResult);
-    }
-  }
-
-  private void addCredentialFingerprint(Command.Builder repin) {
-    OpenObligation obligation =
-        state.findOpenObligation(
-            new StreamKeys(repin.getStream()), repin.getOperator().getRepinOffset());
-    if (obligation != null) {
-      repin
-          .getOperatorBuilder()
-          .setCredentialFingerprint(context.getCurrentFingerprint(obligation))
-          .setProviderVersion(context.getFingerprintVersion(obligation.getProvider()));
     }
   }
 
