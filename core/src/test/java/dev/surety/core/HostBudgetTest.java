@@ -8,9 +8,12 @@ import dev.surety.core.leader.PartitionSettings;
 import dev.surety.core.memory.PartitionMemory;
 import dev.surety.protocol.Delivery;
 import dev.surety.protocol.StartPosition;
+import dev.surety.protocol.WorkerProtocol;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** With the smallest write buffer, 128 KiB hold the ready hosts and 48 KiB the parked ones. */
 class HostBudgetTest extends OperatorTestBase {
@@ -68,6 +71,50 @@ class HostBudgetTest extends OperatorTestBase {
     runWorker();
 
     assertThat(fixture.calls).hasSize(STREAM_COUNT);
+  }
+
+  /** The others fill the budget, and either keep failing or are never retried. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void retriesTheStreamsThatParkBeyondTheBudget(boolean endangersWorker) {
+    fixture.workerFeatureVersion = WorkerProtocol.FEATURE_VERSION;
+    deployVersion(1);
+    failsEvent = event -> true;
+    this.endangersWorker = endangersWorker;
+    appendToStreams();
+    runWorker(30);
+    this.endangersWorker = false;
+    for (int index = 0; index < 20; index++) {
+      fixture.append("late/" + index, createEvent("late", "t"));
+    }
+    runWorker(30);
+    assertThat(fixture.getStatistics().getOmitsHosts()).isTrue();
+
+    failsEvent = event -> event.getId().equals("a");
+    runWorker(600);
+
+    assertThat(fixture.calls).hasSize(20);
+  }
+
+  @Test
+  void countsOfHostsAreCompleteOnceAllFit() {
+    fixture.partition.removeWorker(fixture);
+    appendToStreams();
+    assertThat(fixture.getStatistics().getOmitsHosts()).isTrue();
+
+    fixture.partition.addWorker(fixture);
+    runWorker(65);
+
+    assertThat(fixture.getStatistics().getOmitsHosts()).isFalse();
+  }
+
+  private void runWorker(int seconds) {
+    for (int count = 0; count < seconds; count++) {
+      while (!fixture.deliveries.isEmpty()) {
+        answerDelivery();
+      }
+      fixture.advanceTime(Duration.ofSeconds(1));
+    }
   }
 
   private void addProcessors(String... ids) {

@@ -37,6 +37,7 @@ abstract class OperatorTestBase {
   List<String> overrides = List.of();
   BiConsumer<Event, EventOutput.Builder> code = OperatorTestBase::recordCharge;
   Predicate<Event> failsEvent = event -> false;
+  boolean endangersWorker;
 
   /** Are part of each result. */
   List<StateEntry> stateChanges = List.of();
@@ -85,7 +86,7 @@ abstract class OperatorTestBase {
     DeliveryResult.Builder result = DeliveryResult.newBuilder().setEpoch(delivery.getEpoch());
     for (DeliveredEvent event : delivery.getEventsList()) {
       if (failsEvent.test(event.getEvent())) {
-        result.setError("failed");
+        result.setError("failed").setEndangersWorker(endangersWorker);
         break;
       }
       result.setProcessedCount(result.getProcessedCount() + 1);

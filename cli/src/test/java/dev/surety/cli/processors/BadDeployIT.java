@@ -54,6 +54,9 @@ class BadDeployIT {
     cluster.awaitEffects("c", List.of("held0"));
     assertThat(cluster.getCount("a")).isEqualTo(4);
     runCommand("processors rerun scripted --since 2020-01-01", "Applied: 0. Refused: 5");
+    String override = "processors rerun scripted --since 2020-01-01 --override ";
+    runCommand(override + "later_output,predates_upgrade", "Applied: 0. Refused: 5");
+    cluster.runCommand(override + "fulfilled", /* succeeds= */ false, "override: expected");
 
     runCommand("processors remove scripted", "removed");
     cluster.append("d", "never", List.of("ok"), "");

@@ -78,6 +78,7 @@ public final class Dispatcher {
   }
 
   public void addStatistics(PartitionStatistics.Builder statistics) {
+    statistics.setOmitsHosts(hosts.omitsHosts());
     for (ProcessorQueue queue : hosts.queues) {
       statistics.putProcessors(
           queue.processorId, ProcessorLag.measureLag(context, queue, deliveries.getDeliveries()));

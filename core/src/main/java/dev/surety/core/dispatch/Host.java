@@ -1,6 +1,7 @@
 package dev.surety.core.dispatch;
 
 import dev.surety.core.state.StreamKeys;
+import dev.surety.core.store.Key;
 import dev.surety.protocol.Checkpoint;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -74,6 +75,9 @@ final class Host {
 
   /** Null until the stream is parked at an event that is retried. */
   ParkedHosts.@Nullable Retry retry;
+
+  /** The key at which a pass over the index has found it, until it is first parked. */
+  @Nullable Key scanKey;
 
   private int eventLimit = DEFAULT_EVENT_LIMIT;
   private State state = State.UNASSIGNED;

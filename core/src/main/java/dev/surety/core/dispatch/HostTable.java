@@ -8,6 +8,7 @@ import dev.surety.core.state.CommandResult;
 import dev.surety.core.state.PartitionState;
 import dev.surety.core.state.StreamKeys;
 import dev.surety.core.state.Table;
+import dev.surety.core.store.Key;
 import dev.surety.protocol.Checkpoint;
 import dev.surety.protocol.Command;
 import dev.surety.protocol.OffsetValue;
@@ -48,6 +49,13 @@ final class HostTable {
   /** The host whose state has to stay as it is. */
   private Host.@Nullable Id pausedId;
 
+  private boolean isScanning;
+
+  /** Whether a host was left to a rescan since the end of the last pass, and before that. */
+  private boolean hasOmission;
+
+  private boolean hadOmission;
+
   HostTable(LeaderContext context) {
     this.context = context;
     state = context.state();
@@ -59,11 +67,22 @@ final class HostTable {
             Table.BEHIND_STREAMS,
             OffsetValue.parser(),
             /* initialIntervalMs= */ 0,
-            entry -> addHosts(StreamKeys.parseStream(entry.key())));
+            entry -> addScannedHosts(entry.key()));
+    scanner.setPassListener(
+        () -> {
+          isScanning = false;
+          hadOmission = hasOmission;
+          hasOmission = false;
+        });
   }
 
   int getHostCount() {
     return hosts.size();
+  }
+
+  /** Whether some hosts that are behind may be only in the index. */
+  boolean omitsHosts() {
+    return hasOmission || hadOmission;
   }
 
   @Nullable Host findHost(Host.Id id) {
@@ -91,6 +110,23 @@ final class HostTable {
 
   /** Adds the stream's hosts that are behind, and reviews those that are known. */
   void addHosts(String stream) {
+    addHosts(stream, null);
+  }
+
+  private void addScannedHosts(Key key) {
+    if (!isScanning) {
+      isScanning = true;
+      queues.forEach(queue -> queue.parkedHosts.startPass().forEach(this::omitHost));
+    }
+    addHosts(StreamKeys.parseStream(key), key);
+  }
+
+  private void omitHost(Host host) {
+    hasOmission = true;
+    removeHost(host);
+  }
+
+  private void addHosts(String stream, @Nullable Key scanKey) {
     for (Checkpoint checkpoint : state.getHead(state.getKeys(stream)).getCheckpointsList()) {
       if (!state.isBehind(checkpoint)) {
         continue;
@@ -98,14 +134,22 @@ final class HostTable {
       var id = new Host.Id(stream, checkpoint.getProcessorId());
       Host host = hosts.get(id);
       ProcessorQueue queue = getQueue(id.processorId());
+      Key parkedKey = checkpoint.getFailure().getParked() ? scanKey : null;
       if (host != null) {
         reviewHost(host, checkpoint);
+      } else if (parkedKey != null && queue.parkedHosts.rotation.hasHadTurn(parkedKey)) {
+        hasOmission = true;
       } else if (queue.hasCapacity(isBackground(checkpoint))) {
         host = new Host(id, queue);
+        host.scanKey = parkedKey;
         hosts.put(id, host);
         queue.hostCount++;
         enqueueHost(host, checkpoint, /* keepsTurn= */ false);
       } else {
+        hasOmission = true;
+        if (parkedKey != null) {
+          queue.parkedHosts.rotation.recordRefusal(parkedKey);
+        }
         scanner.requestEarlyPass();
       }
     }
@@ -179,7 +223,7 @@ final class HostTable {
     boolean allowsRetries = failure.getParked() && Failures.allowsRetries(failure);
     long ageMs = context.getWallMs() - failure.getTimeMs();
     if (!host.queue.parkedHosts.tryAddHost(host, allowsRetries, ageMs, context.getMonotonicNs())) {
-      removeHost(host);
+      omitHost(host);
     }
   }
 
@@ -195,6 +239,8 @@ final class HostTable {
 
   void unparkHosts(ProcessorQueue queue) {
     queue.parkedHosts.listHosts().forEach(host -> unparkHost(host.id));
+    queue.parkedHosts.rotation.restartRound();
+    rescanOmittedHosts(queue);
   }
 
   void startDueRetries(ProcessorQueue queue, long nowNs) {

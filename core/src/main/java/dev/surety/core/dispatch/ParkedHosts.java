@@ -3,6 +3,7 @@ package dev.surety.core.dispatch;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.surety.core.store.Key;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -42,6 +43,8 @@ final class ParkedHosts {
     }
   }
 
+  final ParkedRotation rotation = new ParkedRotation();
+
   private final HostBudget.Share share;
   private final Set<Host> hosts = new LinkedHashSet<>();
   private final NavigableSet<Retry> schedule =
@@ -49,7 +52,7 @@ final class ParkedHosts {
           Comparator.<Retry>comparingLong(retry -> retry.dueNs)
               .thenComparingLong(retry -> retry.sequenceNumber));
 
-  /** Whether a host was left to a rescan. Then {@link #hosts} is not empty. */
+  /** Whether a host was left to a rescan. */
   private boolean hasOmittedHost;
 
   private long retryCount;
@@ -71,13 +74,19 @@ final class ParkedHosts {
   }
 
   /**
-   * Returns false if the budget of parked hosts has no capacity.
+   * Returns false if the budget of parked hosts has no capacity, or it is the turn of other hosts.
    *
    * @param ageMs the time since the stream was parked, possibly by an earlier leader
    */
   boolean tryAddHost(Host host, boolean allowsRetries, long ageMs, long nowNs) {
     backOffRetry(host, nowNs);
-    if (!share.hasCapacity()) {
+    Key scanKey = host.scanKey;
+    host.scanKey = null;
+    boolean yieldsCapacity = rotation.isActive() && (!allowsRetries || host.retry != null);
+    if (yieldsCapacity || !share.hasCapacity()) {
+      if (allowsRetries && !yieldsCapacity) {
+        rotation.recordRefusal(scanKey);
+      }
       hasOmittedHost = true;
       return false;
     }
@@ -93,6 +102,18 @@ final class ParkedHosts {
       schedule.add(host.retry);
     }
     return true;
+  }
+
+  /** Returns the hosts that have made room for those whose events are retried, unassigned. */
+  List<Host> startPass() {
+    rotation.startPass();
+    List<Host> evicted =
+        rotation.isActive()
+            ? hosts.stream().filter(host -> host.retry == null).toList()
+            : List.of();
+    evicted.forEach(this::removeHost);
+    hasOmittedHost |= !evicted.isEmpty();
+    return evicted;
   }
 
   /** Makes a parked host unassigned. */

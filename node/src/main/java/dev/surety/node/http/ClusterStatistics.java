@@ -76,6 +76,12 @@ public record ClusterStatistics(int partitionCount, Map<Integer, PartitionStatis
         && partitions.values().stream().allMatch(PartitionStatistics::getRecovered);
   }
 
+  /** Like {@link #isComplete}, and each leader has memory for all hosts that are behind. */
+  public boolean hasCompleteHostCounts() {
+    return isComplete()
+        && partitions.values().stream().noneMatch(PartitionStatistics::getOmitsHosts);
+  }
+
   /** Every partition answered, and no leader is of a release that measures no usage. */
   public boolean hasCompleteUsage() {
     return partitions.size() == partitionCount

@@ -33,6 +33,13 @@ public final class PageReader {
    */
   public record State(List<StateEntry> entries, long nextOffset, long cursor) {}
 
+  /**
+   * The processor whose state is read.
+   *
+   * @param index in this node's configuration
+   */
+  public record Processor(String id, int index, boolean isRemoved) {}
+
   public static final int SMALL_PAGE_BYTES = 32 << 10;
 
   /** The heap that a parsed state entry takes beyond its serialized size. */
@@ -81,11 +88,11 @@ public final class PageReader {
    *
    * @param key selects one entry, or all if it is empty
    */
-  public CompletableFuture<State> readState(String stream, String processorId, String key) {
+  public CompletableFuture<State> readState(String stream, Processor processor, String key) {
     return readItem(createGetStream(stream, "", ""))
         .thenCompose(
             response ->
-                readCheckpointState(stream, response.getStream().getHead(), processorId, key));
+                readCheckpointState(stream, response.getStream().getHead(), processor, key));
   }
 
   /** Runs a request that reads a few keys. */
@@ -98,22 +105,22 @@ public final class PageReader {
   }
 
   private CompletableFuture<State> readCheckpointState(
-      String stream, StreamHead head, String processorId, String key) {
-    Checkpoint checkpoint = Checkpoints.getCheckpoint(head, processorId);
+      String stream, StreamHead head, Processor processor, String key) {
+    Checkpoint checkpoint = Checkpoints.getCheckpoint(head, processor.id());
     // Before a rebuild, this head has the cursor of the lag, and not that of the state.
     boolean mayAwaitRebuild =
         checkpoint.getCursor() <= checkpoint.getStartOffset()
             && checkpoint.getCursor() < checkpoint.getPendingEnd();
     if (!mayAwaitRebuild) {
-      requireWholeState(checkpoint);
+      requireWholeState(checkpoint, processor);
     }
     long maxSpilledCount =
         (long) checkpoint.getSpilledEntryCount() + checkpoint.getUnmergedChanges().getChangeCount();
     if (maxSpilledCount == 0 && !mayAwaitRebuild) {
       return CompletableFuture.completedFuture(
-          createState(head, processorId, InlineStates.listEntries(checkpoint), key));
+          createState(head, processor, InlineStates.listEntries(checkpoint), key));
     }
-    PartitionRequest request = createGetStream(stream, processorId, key);
+    PartitionRequest request = createGetStream(stream, processor.id(), key);
     long stateBytes = checkpoint.getStateBytes() + STATE_ENTRY_OVERHEAD_BYTES * maxSpilledCount;
     long heapBytes = key.isEmpty() ? stateBytes : Math.min(stateBytes, Limits.MAX_DATA_BYTES);
     return awaitMerge(stream, checkpoint)
@@ -124,20 +131,20 @@ public final class PageReader {
             view ->
                 createState(
                     view.getHead(),
-                    processorId,
+                    processor,
                     EncodedStateEntries.selectEntries(view.getStateList(), view.getEncodedState()),
                     key));
   }
 
   private static State createState(
-      StreamHead head, String processorId, List<StateEntry> entries, String key) {
-    Checkpoint checkpoint = Checkpoints.getCheckpoint(head, processorId);
-    requireWholeState(checkpoint);
+      StreamHead head, Processor processor, List<StateEntry> entries, String key) {
+    Checkpoint checkpoint = Checkpoints.getCheckpoint(head, processor.id());
+    requireWholeState(checkpoint, processor);
     return new State(
         key.isEmpty()
             ? entries
             : entries.stream().filter(entry -> entry.getKey().equals(key)).toList(),
-        Checkpoints.getNextOffset(head, checkpoint),
+        Checkpoints.getStateEndOffset(head, checkpoint, processor.index()),
         checkpoint.getCursor());
   }
 
@@ -155,9 +162,13 @@ public final class PageReader {
     return runRead(mergeWaits, getPartition(stream), request, 1);
   }
 
-  /** A rebuild first deletes the spilled entries in pages, and then folds the stream again. */
-  private static void requireWholeState(Checkpoint checkpoint) {
-    if (checkpoint.getCursor() < checkpoint.getRebuildUntilOffset()
+  private static void requireWholeState(Checkpoint checkpoint, Processor processor) {
+    if (Checkpoints.isStateIncomplete(checkpoint) && processor.isRemoved()) {
+      throw new ApiException(
+          410, "state: the processor was removed during a rebuild, which had discarded the state");
+    }
+    // Before feature version 3, the deletion of the spilled entries named no build.
+    if (Checkpoints.isStateIncomplete(checkpoint)
         || (checkpoint.getRebuildRequired() && checkpoint.getSpilledEntryCount() > 0)) {
       throw new ApiException(
           503, "state: it is being rebuilt, and is incomplete until the processor has caught up");

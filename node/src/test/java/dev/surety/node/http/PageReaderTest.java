@@ -22,7 +22,9 @@ class PageReaderTest implements RequestRouter {
   void readOfAMergingStateDoesNotDelayOtherLargeReads() {
     var pages = new PageReader(this);
     CompletableFuture<List<StateEntry>> state =
-        pages.readState("merging", "main", "").thenApply(PageReader.State::entries);
+        pages
+            .readState("merging", new PageReader.Processor("main", 0, false), "")
+            .thenApply(PageReader.State::entries);
 
     assertThat(pages.readLargeRecords("other", 0, 1)).isCompleted();
 

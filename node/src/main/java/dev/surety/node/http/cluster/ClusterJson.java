@@ -75,15 +75,15 @@ record ClusterJson(
     Json.writeLowerBound(
         json,
         "behind_host_count",
-        statistics.isComplete(),
+        statistics.hasCompleteHostCounts(),
         statistics.sumPartitions(PartitionStatistics::getBehindHostCount));
     Json.writeLowerBound(
         json,
         "parked_host_count",
-        statistics.isComplete(),
+        statistics.hasCompleteHostCounts(),
         statistics.sumPartitions(PartitionStatistics::getParkedHostCount));
     writeRecovery(json);
-    json.writeBooleanField("complete", statistics.isComplete());
+    json.writeBooleanField("complete", statistics.hasCompleteHostCounts());
     json.writeBooleanField("workers_complete", isEveryNodeReachable());
   }
 

@@ -4,10 +4,13 @@ import dev.surety.core.record.StoredJson;
 import dev.surety.node.http.ApiContext;
 import dev.surety.node.http.ApiException;
 import dev.surety.node.http.Exchange;
+import dev.surety.node.http.PageReader;
 import dev.surety.node.http.QueryParameters;
 import dev.surety.node.http.Route;
 import dev.surety.node.http.event.Refusals;
+import dev.surety.protocol.ClusterConfiguration;
 import dev.surety.protocol.EncodedStateEntries;
+import dev.surety.protocol.ProcessorDefinition;
 import dev.surety.protocol.StateEntry;
 import dev.surety.protocol.WaitRequest;
 
@@ -64,8 +67,17 @@ final class StateRoute {
   }
 
   private void readState(Exchange exchange, String processorId, String key, long minOffset) {
+    ClusterConfiguration configuration = api.getMetadata().getConfiguration();
+    var processor =
+        new PageReader.Processor(
+            processorId,
+            configuration.getProcessorsList().stream()
+                .map(ProcessorDefinition::getId)
+                .toList()
+                .indexOf(processorId),
+            configuration.getRemovedProcessorIdsList().contains(processorId));
     exchange.whenComplete(
-        api.pages().readState(exchange.getStream(), processorId, key),
+        api.pages().readState(exchange.getStream(), processor, key),
         state -> {
           // No event is pending for a removed processor, although its state lacks the later ones.
           boolean isRemoved =
