@@ -212,9 +212,28 @@ public final class AdminClient {
    */
   public BulkResult resubmitWithheld(
       Selection selection, boolean dryRun, String comment, Consumer<JsonNode> onItem) {
+    return resubmitWithheld(selection, /* includeOvertaken= */ false, dryRun, comment, onItem);
+  }
+
+  /**
+   * Like the other overload.
+   *
+   * @param includeOvertaken also resubmits work that will follow later work of its lane
+   */
+  public BulkResult resubmitWithheld(
+      Selection selection,
+      boolean includeOvertaken,
+      boolean dryRun,
+      String comment,
+      Consumer<JsonNode> onItem) {
     Request request =
         Request.create("POST", "recovery", "resubmit").withJson(Map.of("comment", comment));
-    return runPages(request, selection, dryRun, onItem);
+    // A node of release 0.4.0 refuses the parameter.
+    return runPages(
+        includeOvertaken ? request.withQuery("overtaken", true) : request,
+        selection,
+        dryRun,
+        onItem);
   }
 
   /**

@@ -447,7 +447,10 @@ class RestoreDecisionTest extends RestoreTestBase {
     assertThat(sendPages(denial)).isEmpty();
     assertThat(sendPages(createBulkRequest(BULK_ACTION_RESUBMIT).setDryRun(true))).hasSize(3);
     assertThat(getCounts().getDeniedCount()).isEqualTo(3);
-    assertThat(sendPages(createBulkRequest(BULK_ACTION_RESUBMIT).setLimit(2))).hasSize(3);
+    assertThat(
+            sendPages(
+                createBulkRequest(BULK_ACTION_RESUBMIT).setLimit(2).setIncludesOvertaken(true)))
+        .hasSize(3);
     assertThat(runAction(BULK_ACTION_RESUBMIT)).isEmpty();
 
     assertThat(appliedSends)
@@ -785,6 +788,77 @@ class RestoreDecisionTest extends RestoreTestBase {
 
     assertThat(appliedSends).hasSize(1);
     assertThat(refusals).containsExactly("rescheduled");
+  }
+
+  /** The due time comes from the processor's clock, and not from the event. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void confirmationByDueTimeLeavesOutATimerThatWasSetAfterTheHistoriesDiverged(boolean isImage) {
+    code =
+        (event, output) ->
+            output.addTimerChanges(
+                TimerChange.newBuilder().setName("bill").setDueAtMs(fixture.getWallMs() + 600_000));
+    appendEvents("order1");
+    if (isImage) {
+      fixture.configure(next -> next.setUnprovedStartCount(1).setAwaitsDiskConfirmation(true));
+      runWorker();
+      fixture.configure(next -> next.clearAwaitsDiskConfirmation());
+    }
+    recordRestore();
+    resumeProvider();
+
+    assertThat(runAction(BULK_ACTION_CONFIRM_TIMERS)).containsExactly("rescheduled");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void bulkResubmitOmitsWorkThatLaterWorkOfItsLaneHasOvertaken(boolean isLaterWorkNew) {
+    recordInOneLane();
+    if (isLaterWorkNew) {
+      withholdEvents("order1");
+      processEvents("order2");
+    } else {
+      withholdEvents("order1", "order2");
+      resolveObligation(
+          listOffsets(ObligationFilter.OBLIGATION_FILTER_WITHHELD).getLast(), FULFILMENT);
+    }
+    resolveSelection(DENIAL);
+
+    assertThat(runAction(BULK_ACTION_RESUBMIT)).containsExactly("overtaken");
+    assertThat(sendPages(createBulkRequest(BULK_ACTION_RESUBMIT).setIncludesOvertaken(true)))
+        .containsExactly("");
+  }
+
+  @Test
+  void bulkCancelWithdrawsWithheldWorkButLeavesItListed() {
+    withholdEvents("order1");
+
+    assertThat(runAction(BULK_ACTION_CANCEL)).containsExactly("");
+
+    assertThat(resolveSelection(DENIAL)).containsExactly("");
+    assertThat(runAction(BULK_ACTION_RESUBMIT)).containsExactly("withdrawn");
+  }
+
+  @Test
+  void listOfWithheldWorkHasEveryEntryThatIsAlreadyDated() {
+    appendEvents("order1");
+    recordRestore();
+    fixture.commitsStalled = true;
+    answerDelivery();
+    List<PartitionResponse> responses = new ArrayList<>();
+    var list =
+        ListObligationsRequest.newBuilder()
+            .setFilter(ObligationFilter.OBLIGATION_FILTER_WITHHELD)
+            .setLimit(9);
+    fixture.partition.handleRequest(
+        PartitionRequest.newBuilder().setListObligations(list).build(), responses::add);
+    fixture.runUntilIdle();
+
+    fixture.resumeCommits();
+
+    assertThat(responses)
+        .singleElement()
+        .matches(each -> each.getObligations().getObligationsCount() == 1);
   }
 
   @Test

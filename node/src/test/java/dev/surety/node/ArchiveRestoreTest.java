@@ -761,6 +761,20 @@ class ArchiveRestoreTest {
   }
 
   @Test
+  void restoresNothingWhileTheNodesPeersDiffer() throws Exception {
+    cluster.addPeers("a", "b", "c");
+    cluster.listedIds.put("b", List.of("a", "b"));
+    for (String id : List.of("a", "b", "c")) {
+      cluster.startNode(id, "--restore-from=" + url);
+    }
+
+    cluster.waitUntil(
+        "the node names the difference",
+        () ->
+            String.valueOf(cluster.getNode("b").status().getNotReadyReason()).contains("--peers"));
+  }
+
+  @Test
   void deletesExpiredObjectsAndArchivesTheLastAppendsAtACleanStop() throws Exception {
     startArchived("a");
     appendArchivedEvents();

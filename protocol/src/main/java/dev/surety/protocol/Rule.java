@@ -192,6 +192,11 @@ public enum Rule {
   UNPROVED_STARTS(3),
   /** Work from before a recovery has bounds on when a lost history may have sent it. */
   RECOVERY_BOUNDS(2),
+  /**
+   * Timers and lanes record what a bulk decision must omit, and an operator can cancel withheld
+   * work.
+   */
+  WITHHELD_DECISIONS(4),
   /** Work from before a recovery that lost history is never sent. Replaces the rules above. */
   WITHHELD_WORK(3),
   /** The metadata has the archive's settings, and a cluster can be created from an archive. */

@@ -288,14 +288,24 @@ public final class ObligationsCommand {
       name = "resubmit",
       description =
           "Record a failed or expired obligation again. It gets a new idempotency key, unless a recovery has withheld it.")
-  void resubmitObligation(@Mixin Connection connection, @Mixin BulkDecision decision)
+  void resubmitObligation(
+      @Mixin Connection connection,
+      @Mixin BulkDecision decision,
+      @Option(
+              names = "--overtaken",
+              description = "With a selection: also work that will follow later work of its lane.")
+          boolean includesOvertaken)
       throws IOException {
     decision.runDecision(
         connection,
         (admin, id) -> admin.resubmitObligation(id, decision.comment),
         (admin, onItem) ->
             admin.resubmitWithheld(
-                decision.toSelection(), decision.withheld.dryRun, decision.comment, onItem));
+                decision.toSelection(),
+                includesOvertaken,
+                decision.withheld.dryRun,
+                decision.comment,
+                onItem));
   }
 
   private static void printObligation(Output output, ObligationStatus status) {

@@ -6,6 +6,7 @@ import dev.surety.core.effect.EffectRules;
 import dev.surety.core.effect.PendingReplies;
 import dev.surety.core.effect.ProviderSettings;
 import dev.surety.core.obligation.LaneHoldApplier;
+import dev.surety.core.obligation.LaneProgress;
 import dev.surety.core.obligation.ObligationRecovery;
 import dev.surety.core.obligation.ObligationWriter;
 import dev.surety.core.obligation.OutcomeResolutions;
@@ -72,6 +73,15 @@ final class OperatorApplier {
 
   private CommandResult cancelObligation(long offset) {
     OpenObligation obligation = stream.state.findOpenObligation(stream.keys, offset);
+    if (obligation == null
+        && stream.state.isApplying(Rule.WITHHELD_DECISIONS)
+        && WithheldIndex.isListed(stream.state, stream.keys, offset)) {
+      if (!WithheldIndex.cancelObligation(stream, offset)) {
+        return rejectAsConflict("The withheld obligation is already withdrawn");
+      }
+      appendAction(createAction("cancel").setObligationOffset(offset));
+      return new CommandResult.Applied(List.of(offset));
+    }
     if (obligation == null) {
       return rejectUnlessObligation(offset, "The obligation already has an outcome");
     }
@@ -275,6 +285,11 @@ final class OperatorApplier {
     ResubmitRules.Refusal refusal = rules.findRefusal(offset);
     if (refusal != null) {
       return rejectAsConflict(refusal.message());
+    }
+    if (request.getKeepsOrder()
+        && LaneProgress.isOvertaken(
+            stream.state, stream.keys, offset, getRecorded(offset).getRequest())) {
+      return rejectAsConflict("Later work of the lane has overtaken the obligation");
     }
     appendAction(createAction("resubmit").setObligationOffset(offset));
     WithheldIndex.removeObligation(stream, offset);

@@ -93,6 +93,14 @@ record JoinPolicy(ControllerOptions options) {
                 "Node '%s' has another --restore-from, --restore-until or --test-copy; give every node the same"
                     .formatted(id)));
       }
+      // A node of release 0.4.0 reports none.
+      if (status.getRestorePeerIdsCount() > 0
+          && !status.getRestorePeerIdsList().equals(own.getRestorePeerIdsList())) {
+        return List.of(
+            new DelayJoin(
+                "Node '%s' has other nodes in --peers; for a restore, give every node the same complete list"
+                    .formatted(id)));
+      }
       if (ReplicaCounts.resolveCount(status.getInitialReplicaCount())
           != ReplicaCounts.resolveCount(replicaCount)) {
         return List.of(

@@ -118,6 +118,9 @@ public final class ObligationWriter {
           Cause.CAUSE_SUPERSEDED);
       stream.store.put(key, OffsetValue.newBuilder().setOffset(offset).build());
     }
+    if (!open.getWithheld()) {
+      LaneProgress.recordWork(stream, offset, record.getObligationRecorded());
+    }
     linkObligation(stream, offset, open);
     stream.addOpenObligationCount(1);
     ProviderCounts.Builder counts = stream.state.editCounts(request.getProvider());

@@ -37,11 +37,14 @@ public final class SentPositions {
 
   private SentPositions() {}
 
-  /** The key has a hash, because it outlasts both a trim and the erasure of the target. */
   public static Key createKey(StreamKeys keys, String target) {
+    return keys.createKey(Table.SENT_POSITIONS, "", hashTarget(target));
+  }
+
+  /** For a key that outlasts both a trim and the erasure of the target. */
+  static String hashTarget(String target) {
     byte[] hash = DerivedIds.createDigest().digest(target.getBytes(UTF_8));
-    return keys.createKey(
-        Table.SENT_POSITIONS, "", HexFormat.of().formatHex(hash, 0, KEY_HASH_BYTES));
+    return HexFormat.of().formatHex(hash, 0, KEY_HASH_BYTES);
   }
 
   /** Returns the position at {@code key}, if its target may lack events that are fulfilled. */

@@ -46,8 +46,22 @@ public final class WithheldIndex {
   public static void dismissObligation(StreamWriter stream, long offset) {
     if (awaitsResubmit(stream, offset)) {
       OutcomeResolutions.reportDenial(stream, offset);
+    } else if (isListed(stream.state, stream.keys, offset)) {
+      LaneProgress.recordWork(stream, offset, getRecorded(stream, offset));
     }
     removeObligation(stream, offset);
+  }
+
+  /**
+   * Keeps a bulk resubmit from sending the listed obligation at {@code offset}. It stays listed,
+   * because a lost history may have sent it. Returns false if it is already withdrawn.
+   */
+  public static boolean cancelObligation(StreamWriter stream, long offset) {
+    if (getRecorded(stream, offset).getRestoreMark().getWithdrawalCause() != Cause.CAUSE_NONE) {
+      return false;
+    }
+    changeMark(stream, offset, mark -> mark.setWithdrawalCause(Cause.CAUSE_CANCELLED));
+    return true;
   }
 
   /** Whether the obligation at {@code offset} is listed as denied. */
@@ -80,6 +94,7 @@ public final class WithheldIndex {
   static void recordOutcome(
       StreamWriter stream, long offset, OpenObligation obligation, Outcome outcome) {
     if (outcome.getKind() == OutcomeKind.OUTCOME_KIND_FULFILLED) {
+      LaneProgress.recordWork(stream, offset, getRecorded(stream, offset));
       return;
     }
     Cause withdrawal =
@@ -101,6 +116,7 @@ public final class WithheldIndex {
   /** Must follow the note with {@code finding}. */
   static void recordFinding(StreamWriter stream, long offset, Outcome finding) {
     if (finding.getKind() == OutcomeKind.OUTCOME_KIND_FULFILLED) {
+      LaneProgress.recordWork(stream, offset, getRecorded(stream, offset));
       removeObligation(stream, offset);
       return;
     }

@@ -122,6 +122,7 @@ public final class TimerApplier {
         timer.toBuilder()
             .setRecoveryCount(stream.state.getConfiguration().getRecoveryCount())
             .clearWithheldDepth()
+            .clearRescheduled()
             .build());
     return true;
   }
@@ -170,6 +171,11 @@ public final class TimerApplier {
       builder.setForgottenTime(
           RestoreAttempts.boundTimer(source, change.getDueAtMs() - stream.nowMs));
     }
+    // A processor may read a clock. Disks that await their confirmation may already be a recovery.
+    builder.setRescheduled(
+        stream.state.isApplying(Rule.WITHHELD_DECISIONS)
+            && (stream.state.getRestorePolicy().predatesLoss(source.getRecoveryCount())
+                || stream.state.getConfiguration().getAwaitsDiskConfirmation()));
     if (stream.state.isApplying(Rule.TIMER_ORIGINS)) {
       builder.setOrigin(origin);
     }

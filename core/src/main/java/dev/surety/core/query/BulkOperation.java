@@ -149,7 +149,22 @@ final class BulkOperation {
     return context.ports().random().nextLong(1, Long.MAX_VALUE);
   }
 
+  /** The withheld obligations follow the open ones, since an open one can become withheld. */
   private void cancelObligations(StreamKeys scope) {
+    Key withheldPrefix = ObligationQueries.createPrefix(scope, Table.WITHHELD);
+    if (request.getPageToken().startsWith(Responses.createPageToken(Table.WITHHELD.createKey()))) {
+      decideWithheldWork(scope);
+      return;
+    }
+    cancelOpenObligations(scope);
+    if (page.getNextPageToken().isEmpty()
+        && state.getRestorePolicy().lossyCount() > 0
+        && state.hasCommitted(Rule.WITHHELD_DECISIONS)) {
+      page.setNextPageToken(Responses.createPageToken(withheldPrefix));
+    }
+  }
+
+  private void cancelOpenObligations(StreamKeys scope) {
     var entries =
         state.scan(
             ObligationQueries.createPrefix(scope, Table.OPEN_OBLIGATIONS),

@@ -26,6 +26,7 @@ import dev.surety.protocol.FailureView;
 import dev.surety.protocol.GetStatisticsRequest;
 import dev.surety.protocol.Limits;
 import dev.surety.protocol.ListFailuresRequest;
+import dev.surety.protocol.ObligationFilter;
 import dev.surety.protocol.OffsetValue;
 import dev.surety.protocol.OperatorRequest;
 import dev.surety.protocol.PartitionRequest;
@@ -100,6 +101,22 @@ public final class RequestHandler {
     }
     Consumer<PartitionResponse> onResponse = ArchivedReplies.delayReply(context, request, onReply);
     dispatcher.selectActiveWorkers();
+    if (request.getListObligations().getFilter() == ObligationFilter.OBLIGATION_FILTER_WITHHELD
+        && state.hasCommitted(Rule.ERASURES)
+        && state.getRestorePolicy().lossyCount() > 0) {
+      // listed_at is compared with the dates of entries, so the list must follow each dated one.
+      erasures.advanceLog(
+          response -> {
+            if (response.hasError()) {
+              onResponse.accept(response);
+            } else {
+              log.confirmLeadership(
+                  () -> answerRead(request, onResponse),
+                  () -> onResponse.accept(Responses.NOT_LEADER));
+            }
+          });
+      return;
+    }
     Command.Builder command = Command.newBuilder().setStream(request.getStream());
     switch (request.getRequestCase()) {
       case APPEND -> submitAppend(request, command, onResponse);

@@ -4,6 +4,7 @@ import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import dev.surety.core.leader.LeaderContext;
 import dev.surety.core.leader.UnconfirmedTimers;
+import dev.surety.core.obligation.LaneProgress;
 import dev.surety.core.obligation.OutcomeResolutions;
 import dev.surety.core.record.RecordEvents;
 import dev.surety.core.rerun.ResubmitRules;
@@ -45,7 +46,7 @@ final class WithheldScanner {
 
   /** The refusals of a resubmit that a later command of the operator can end. */
   private static final Set<String> TEMPORARY_REFUSALS =
-      Set.of("predates_restore", "unknown_provider", "behind_earlier");
+      Set.of("predates_restore", "unknown_provider", "behind_earlier", "overtaken");
 
   private final LeaderContext context;
   private final PartitionState state;
@@ -76,6 +77,8 @@ final class WithheldScanner {
   void scanPage(StreamKeys scope) {
     if (request.getAction() == BulkAction.BULK_ACTION_CONFIRM_TIMERS) {
       scanTable(scope, Table.TIMERS, PendingTimer.parser(), this::visitTimer);
+    } else if (request.getAction() == BulkAction.BULK_ACTION_CANCEL) {
+      scanTable(scope, Table.WITHHELD, OffsetValue.parser(), entry -> visitCancel(entry.key()));
     } else if (request.getAction() == BulkAction.BULK_ACTION_RESUBMIT) {
       scanTable(scope, Table.WITHHELD, OffsetValue.parser(), entry -> visitResubmit(entry.key()));
     } else {
@@ -125,12 +128,13 @@ final class WithheldScanner {
   }
 
   /**
-   * Whether the event that set {@code timer} can be dated after a recovery. A lost history may have
-   * had that event earlier, so the due time does not show that the timer has not fired there.
+   * Whether {@code timer} was set after a recovery, or its event can be dated after one. A lost
+   * history may have had that event earlier, so the due time does not show that the timer has not
+   * fired there.
    */
   private boolean isRescheduled(String stream, PendingTimer timer) {
-    if (!timer.hasOrigin()) {
-      return false;
+    if (timer.getRescheduled() || !timer.hasOrigin()) {
+      return timer.getRescheduled();
     }
     var keys = new StreamKeys(stream);
     long sourceOffset = timer.getOrigin().getSourceOffset();
@@ -166,6 +170,17 @@ final class WithheldScanner {
     }
   }
 
+  private void visitCancel(Key key) {
+    StreamRecord record = readRecord(key);
+    if (Selectors.matchesObligation(request.getSelector(), StreamKeys.parseStream(key), record)) {
+      Cause withdrawal = record.getObligationRecorded().getRestoreMark().getWithdrawalCause();
+      addItem(
+          key,
+          withdrawal == Cause.CAUSE_NONE ? "" : "already_withdrawn",
+          OperatorRequest.newBuilder().setCancelOffset(StreamKeys.parseOffset(key)));
+    }
+  }
+
   private void visitResubmit(Key key) {
     String stream = StreamKeys.parseStream(key);
     if (order == null || !order.getKeys().getStream().equals(stream)) {
@@ -182,7 +197,9 @@ final class WithheldScanner {
           refusal,
           OperatorRequest.newBuilder()
               .setResubmitOffset(StreamKeys.parseOffset(key))
-              .setKeepsDeadline(state.hasCommitted(Rule.RESTORED_COPIES)));
+              .setKeepsDeadline(state.hasCommitted(Rule.RESTORED_COPIES))
+              .setKeepsOrder(
+                  state.hasCommitted(Rule.WITHHELD_DECISIONS) && !request.getIncludesOvertaken()));
     }
   }
 
@@ -221,7 +238,11 @@ final class WithheldScanner {
     StreamRecord record = readRecord(key);
     ObligationRecorded recorded = record.getObligationRecorded();
     String refusal = findResubmitRefusal(stream, offset, recorded);
-    if (refusal.isEmpty() && lanes.isBlocked(offset, recorded.getRequest())) {
+    if (refusal.isEmpty()
+        && !request.getIncludesOvertaken()
+        && LaneProgress.isOvertaken(state, lanes.getKeys(), offset, recorded.getRequest())) {
+      refusal = "overtaken";
+    } else if (refusal.isEmpty() && lanes.isBlocked(offset, recorded.getRequest())) {
       refusal = "behind_earlier";
     }
     boolean isSelected = Selectors.matchesObligation(request.getSelector(), stream, record);

@@ -102,6 +102,8 @@ public enum Table {
   LANE_HEADS('l', Scope.STREAM_INDEX),
   /** Stream, provider and target to LaneHold. */
   LANE_HOLDS('m', Scope.STREAM_NAME),
+  /** Stream, provider and a hash of the target to the OffsetValue that LaneProgress describes. */
+  LANE_PROGRESS('n', Scope.STREAM_NAME),
   /** Stream and offset to OpenObligation. */
   OPEN_OBLIGATIONS('o', Scope.STREAM_OFFSET),
   /** Processor id to RolloutCounts. */

@@ -88,7 +88,12 @@ public final class NodeHealth implements StatusService {
             .setReachable(true)
             .setBootId(bootId)
             .setStartedAtMs(System.currentTimeMillis());
-    Optional.ofNullable(options.restoreSource()).ifPresent(status::setRestoreSource);
+    Optional.ofNullable(options.restoreSource())
+        .ifPresent(
+            source ->
+                status
+                    .setRestoreSource(source)
+                    .addAllRestorePeerIds(options.peerAddresses().keySet()));
     constantFields = status.mergeFrom(recoveryFields).build();
   }
 

@@ -52,7 +52,7 @@ components:
                     offset: {type: integer}
                     obligation_id: {type: [string, "null"]}
                     refusal:
-                      enum: [too_late, already_withdrawn, changed, needs_reason, not_allowed, open, fulfilled, unproven, superseded, followed_up, replaced, already_rerun, undeclared_timer, newer_timer, trimmed, predates_upgrade, predates_restore, may_precede_registration, too_early, not_listed, rescheduled, overdue, withdrawn, behind_earlier, unknown_provider, null]
+                      enum: [too_late, already_withdrawn, changed, needs_reason, not_allowed, open, fulfilled, unproven, superseded, followed_up, replaced, already_rerun, undeclared_timer, newer_timer, trimmed, predates_upgrade, predates_restore, may_precede_registration, too_early, not_listed, rescheduled, overdue, withdrawn, behind_earlier, overtaken, unknown_provider, null]
                       description: |
                         Why the item was left out. The manual's guides to bad deploys and recovery explain the others.
 
@@ -1246,6 +1246,7 @@ paths:
       summary: Resubmit the selected withheld obligations that are denied, each under its own key
       x-scope: admin
       parameters:
+        - {name: overtaken, in: query, description: Also those that later work of their lane has overtaken, schema: {type: boolean, default: false}}
         - {$ref: "#/components/parameters/provider_filter"}
         - {$ref: "#/components/parameters/processor_filter"}
         - {$ref: "#/components/parameters/since"}

@@ -61,7 +61,8 @@ record SimulatedRestoreOperator(SimulatedCluster cluster, SimulatedClients clien
           .forEach(offset -> reportFinding(stream, offset));
     }
     if (listWithheld(stream).stream().anyMatch(offset -> mayResubmit(stream, offset))) {
-      sendPage(stream, createRequest(BulkAction.BULK_ACTION_RESUBMIT));
+      // The clients keep using their lanes, and the operator accepts that.
+      sendPage(stream, createRequest(BulkAction.BULK_ACTION_RESUBMIT).setIncludesOvertaken(true));
     }
   }
 

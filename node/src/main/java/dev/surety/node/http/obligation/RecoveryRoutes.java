@@ -43,7 +43,10 @@ public final class RecoveryRoutes {
             List.of("listed_at", "provider"),
             ObligationRoutes.FINDING_FIELDS),
         createRoute(
-            "/v1/recovery/resubmit", BulkAction.BULK_ACTION_RESUBMIT, List.of("provider"), comment),
+            "/v1/recovery/resubmit",
+            BulkAction.BULK_ACTION_RESUBMIT,
+            List.of("overtaken", "provider"),
+            comment),
         createRoute(
             "/v1/recovery/confirm-timers",
             BulkAction.BULK_ACTION_CONFIRM_TIMERS,
@@ -95,6 +98,7 @@ public final class RecoveryRoutes {
             .setAction(action)
             .setSelector(selector)
             .setIncludesOverdue(QueryParameters.parseFlag(exchange, "overdue"))
+            .setIncludesOvertaken(QueryParameters.parseFlag(exchange, "overtaken"))
             .setDryRun(QueryParameters.parseFlag(exchange, "dry_run"));
     if (action == BulkAction.BULK_ACTION_RESOLVE) {
       request.setFinding(ObligationRoutes.parseOutcome(fields));
