@@ -29,7 +29,7 @@ components:
     Health: {description: Healthy, content: {application/json: {schema: {type: object, required: [status], properties: {status: {enum: [live, serving, ready]}}}}}}
     Processor:
       description: The processor, once every partition has committed the change
-      content: {application/json: {schema: {type: object, required: [id, state], properties: {id: {type: string}, state: {enum: [active, paused, removed]}}}}}
+      content: {application/json: {schema: {type: object, required: [id, state], properties: {id: {type: string}, state: {enum: [active, paused, removed]}, aborted_version: {type: integer, description: Only for an abort}}}}}
     BulkPage:
       description: |
         The items of one page. Repeat the request with next_page_token until that is null. A page with a 4xx has changed
@@ -52,21 +52,21 @@ components:
                     offset: {type: integer}
                     obligation_id: {type: [string, "null"]}
                     refusal:
-                      enum: [too_late, already_withdrawn, changed, needs_reason, not_allowed, open, fulfilled, unproven, superseded, followed_up, replaced, already_rerun, undeclared_timer, newer_timer, trimmed, predates_upgrade, predates_restore, may_precede_registration, too_early, not_listed, rescheduled, overdue, withdrawn, behind_earlier, overtaken, unknown_provider, null]
+                      enum: [too_late, already_withdrawn, changed, needs_reason, not_allowed, open, fulfilled, unproven, superseded, followed_up, later_output, replaced, already_rerun, undeclared_timer, newer_timer, trimmed, predates_upgrade, predates_restore, may_precede_registration, too_early, not_listed, rescheduled, overdue, withdrawn, behind_earlier, overtaken, unknown_provider, null]
                       description: |
                         Why the item was left out. The manual's guides to bad deploys and recovery explain the others.
 
                         - too_late: a request may have reached a provider that cannot prove absence.
                         - already_withdrawn: it only waits for the provider's proof.
                         - changed: it changed during the request. Repeat the request to see how.
-                        - needs_reason: the action would decide about a rebuild, so select the stream by its reason.
+                        - needs_reason: the action would decide about a rebuild or skip a replay, so select the stream by its reason.
                         - not_allowed: the action does not apply to this reason or this code.
                         - replaced: the event is the outcome of an obligation that a rerun has replaced.
                         - already_rerun: this version has already run the event again.
                         - undeclared_timer: the event is a timer that the registered timerNames do not match.
                         - newer_timer: before feature version 3, the event is a timer that a rolled-back version has set.
-                        - predates_upgrade: the event precedes feature version 2, and so does a later emitted event or
-                          timer of its stream, through which it may have had an effect.
+                        - predates_upgrade: the event may have had an effect through a later event of its stream that was
+                          emitted before feature version 4, or a timer that was set before feature version 2.
                         - predates_restore: deny each of the event's obligations first. An event without one cannot be
                           rerun.
                         - may_precede_registration: release 0.1.0 stored the event, possibly before a LATEST processor
@@ -247,6 +247,7 @@ components:
         reason: {$ref: "#/components/schemas/FailureReason"}
         failed_build_ids: {type: array, items: {type: string}, description: Any other build tries again}
         parked: {type: boolean}
+        replay: {type: boolean, description: "A rebuild has failed at an event that was already processed, so a skip needs failure_id"}
         auto_retry: {type: boolean, description: Whether the event is tried again without an operator or another build}
         failure_count: {type: integer}
         error: {type: string}
@@ -826,7 +827,7 @@ paths:
     parameters: &host [*stream, {$ref: "#/components/parameters/processor"}]
     get:
       operationId: getProcessorState
-      summary: One processor's state in the stream
+      summary: One processor's state in the stream. 503 during a rebuild, and 410 if the processor was removed during one
       x-scope: read
       parameters:
         - {name: key, in: query, description: Only this entry, schema: {type: string}}
@@ -890,7 +891,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/processor"}]
     post:
       operationId: abortRollout
-      summary: End the rollout, and bar its version. A repeat succeeds
+      summary: End the rollout, and bar its version. A repeat succeeds until a higher version is registered
       x-scope: admin
       responses: {"200": {$ref: "#/components/responses/Processor"}, default: *problem}
   /v1/processors/{processor}/cancel:
@@ -972,6 +973,7 @@ paths:
       summary: Run events without an effect again. Requires since
       x-scope: admin
       parameters:
+        - {name: override, in: query, description: "later_output, predates_upgrade, or both with a comma. Those refusals do not apply, and each stream records that", schema: {type: string}}
         - {$ref: "#/components/parameters/since"}
         - {$ref: "#/components/parameters/until"}
         - {$ref: "#/components/parameters/prefix"}
