@@ -20,3 +20,6 @@ A fence by a later process of the same node ends one run, and the cluster's own 
 | Link each pair's events, and list the original | Chosen. One lookup for each pair, and one for each missing event |
 
 The check asks for the event's id and for the pair's position, because a trim can delete the id. A position counts only with the recovery count under which the event was delivered, since a lossy recovery uses offsets again. The lane waits for the check, because a delivery would replace the position.
+
+## A model of the procedures
+`HistoryModelTest` takes one real node through random sequences of erasures, disables, enables, backups, and repeated or abandoned restores, and restarts each fenced node. Its model knows every stream's events, and whether a loss is unconfirmed. It is no deterministic simulation: the rules for histories lie in `node.archive`, which has threads and files. Each node stops cleanly, and no provider is called. The simulation of the `archive` module still covers the races of fences and deletions.

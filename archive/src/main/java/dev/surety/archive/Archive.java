@@ -333,10 +333,60 @@ public final class Archive implements AutoCloseable {
    * logReader} checks by reading it. That is repeated if the retention has deleted an object.
    */
   public <T> T verifyBases(@Nullable Instant until, PlanReader<T> logReader) throws IOException {
+    return verifyBases(until, Map.of(), logReader);
+  }
+
+  /**
+   * Like {@link #verifyBases}, but the plan replaces a base with a damaged chunk by an earlier one
+   * whose log reaches the cut. If there is none, the first damage is reported.
+   */
+  public <T> T verifyIntactBases(@Nullable Instant until, PlanReader<T> logReader)
+      throws IOException {
+    try {
+      return verifyBases(until, logReader);
+    } catch (ArchiveException damage) {
+      damage.rethrowUnlessDamaged();
+      try {
+        return verifyBases(until, findMaxBaseIndexes(planRestore(until)), logReader);
+      } catch (ArchiveException e) {
+        damage.addSuppressed(e);
+        throw damage;
+      }
+    }
+  }
+
+  private Map<Integer, Long> findMaxBaseIndexes(History plan) throws IOException {
+    History.Builder limited = plan.toBuilder();
+    RestoreReader reader = openReader(plan);
+    for (int group : plan.getGroupsList()) {
+      while (!isIntact(reader.getBase(group))) {
+        limited.putMaxBaseIndexes(group, reader.getBase(group).getIndex() - 1);
+        reader = openReader(limited.build());
+      }
+    }
+    return limited.getMaxBaseIndexesMap();
+  }
+
+  private boolean isIntact(Base base) throws IOException {
+    try {
+      new BaseSnapshots(context).verifyBases(List.of(base));
+      return true;
+    } catch (ArchiveException e) {
+      e.rethrowUnlessDamaged();
+      return false;
+    }
+  }
+
+  private <T> T verifyBases(
+      @Nullable Instant until, Map<Integer, Long> maxBaseIndexes, PlanReader<T> logReader)
+      throws IOException {
     StoredHistory newest = histories.readNewest();
     return newest.retryAfterDeletion(
         _ -> {
-          History plan = histories.planRestore(newest, until);
+          History plan =
+              histories.planRestore(newest, until).toBuilder()
+                  .putAllMaxBaseIndexes(maxBaseIndexes)
+                  .build();
           RestoreReader reader = openReader(plan);
           listRuns(readHistory(plan.getParentNumber()));
           return context.runBeside(

@@ -56,7 +56,12 @@ public final class RestoreReader {
       for (GroupPlan plan :
           context.mapConcurrently(
               groups,
-              group -> planGroup(ancestor, group, currentChild.getCutsOrThrow(group).getIndex()))) {
+              group ->
+                  planGroup(
+                      ancestor,
+                      group,
+                      currentChild.getCutsOrThrow(group).getIndex(),
+                      history.getMaxBaseIndexesOrDefault(group, Long.MAX_VALUE)))) {
         int group = plan.base().getGroup();
         List<Segment> segments = laterSegments.computeIfAbsent(group, _ -> new ArrayList<>());
         segments.addAll(0, plan.segments());
@@ -70,7 +75,8 @@ public final class RestoreReader {
   }
 
   /** Returns what {@code ancestor} contributes. The base has index 0 if it has none. */
-  private GroupPlan planGroup(Ancestor ancestor, int group, long cutIndex) throws IOException {
+  private GroupPlan planGroup(Ancestor ancestor, int group, long cutIndex, long maxBaseIndex)
+      throws IOException {
     History history = ancestor.stored().history();
     long oldestIndex = ancestor.state().getOldestBaseIndex(group);
     if (cutIndex < oldestIndex) {
@@ -78,7 +84,8 @@ public final class RestoreReader {
           "the retention has deleted index %d of group %d. Restore to a later time"
               .formatted(cutIndex, group));
     }
-    List<String> baseKeys = ancestor.stored().listBaseKeys(group, oldestIndex, cutIndex);
+    List<String> baseKeys =
+        ancestor.stored().listBaseKeys(group, oldestIndex, Math.min(cutIndex, maxBaseIndex));
     Base base = Base.newBuilder().setGroup(group).build();
     long startIndex = cutIndex;
     if (!baseKeys.isEmpty()) {

@@ -150,7 +150,7 @@ class ArchiveMutantTest {
               "base-after-cut",
               1,
               "RestoreReader",
-              "listBaseKeys(group, oldestIndex, cutIndex)",
+              "listBaseKeys(group, oldestIndex, Math.min(cutIndex, maxBaseIndex))",
               "listBaseKeys(group, oldestIndex, Long.MAX_VALUE)"),
           new Mutant(
               "entries-after-cut",

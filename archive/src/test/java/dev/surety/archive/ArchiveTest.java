@@ -79,6 +79,22 @@ class ArchiveTest {
   }
 
   @Test
+  void restoresFromAnEarlierBaseIfAChunkOfTheNewestIsDamaged() throws IOException {
+    fixture.uploadBase(4, "new");
+    objects.get(fixture.findKey(".*/chunks/0/4-.*/0"))[0] ^= 1;
+
+    History plan = archive.verifyIntactBases(null, (verified, _) -> verified);
+
+    assertThat(fixture.readEntries(plan)).containsExactly("a2", "a3", "a4", "a5");
+    expectFailure(Reason.DAMAGED, "chunks/0/4-", () -> archive.verifyRestore(null));
+    objects.get(fixture.findKey(".*/chunks/0/1-.*/0"))[0] ^= 1;
+    expectFailure(
+        Reason.DAMAGED,
+        "chunks/0/4-",
+        () -> archive.verifyIntactBases(null, (verified, _) -> verified));
+  }
+
+  @Test
   void readsThroughEveryAncestorUpToItsCut() throws IOException {
     fixture.restoreHistory(Instant.ofEpochMilli(1025));
     fixture.joinHistory().uploadEntries(4, 5, "b");

@@ -174,7 +174,7 @@ public final class ArchiveRestorer implements ControllerRunner.Creator, AutoClos
             source.getUrl(), PARALLELISM, () -> Instant.ofEpochMilli(clock.getWallMs()))) {
       Instant until = source.hasUntilMs() ? Instant.ofEpochMilli(source.getUntilMs()) : null;
       // A restore that cannot succeed fences nothing.
-      ArchivedGroups groups = archive.verifyBases(until, ArchivedGroups::readGroups);
+      ArchivedGroups groups = archive.verifyIntactBases(until, ArchivedGroups::readGroups);
       checkPartitionCount(groups.plan());
       long newestNumber = Objects.requireNonNull(archive.findNewestHistory()).getNumber();
       var _ = ArchivedErasures.readMissing(archive, groups.plan(), newestNumber);
@@ -183,6 +183,10 @@ public final class ArchiveRestorer implements ControllerRunner.Creator, AutoClos
               ? groups.plan()
               : archive.restoreHistory(
                   requestId.toString(), until, groups.datedPlan().toByteString());
+      if (history.getParentNumber() == groups.plan().getParentNumber()) {
+        history =
+            history.toBuilder().putAllMaxBaseIndexes(groups.plan().getMaxBaseIndexesMap()).build();
+      }
       if (!groups.hasCutsOf(history)) {
         groups = ArchivedGroups.readGroups(history, archive.openReader(history));
       }
