@@ -4,6 +4,7 @@
 - **Found by** the history tester (a model).
 - **How it showed.** A lost node's lanes were blocked for ten minutes.
 - **Cause.** Only a lookup used the deadline.
-- **Fix.** With an abort, the leader aborts once the deadline has passed by its own clock. A contract without keys, a lookup or an abort is refused.
+- **Fix.** With an abort, the leader aborts once it has known the attempt for its send lease, `call_timeout` and `request_lifetime`. A contract without keys, a lookup or an abort is refused.
+- **Wrong at first.** The wall clock decided, and the simulation found aborts of requests that could still take effect. Its model of rule R4 then had to learn that a request which arrives after an enforced deadline has lapsed (seed 149, a paused sender).
 - **Test.** `UnconfirmedAcceptanceTest.callOfALostNodeIsAbortedAfterItsDeadline`
 - **Cost.** Such a configuration has to drop `enforces_deadline`.

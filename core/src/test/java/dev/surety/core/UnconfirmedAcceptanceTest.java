@@ -122,7 +122,7 @@ class UnconfirmedAcceptanceTest extends EffectTestBase {
     fixture.peersReachable = false;
     fixture.changeLeader();
 
-    advanceSeconds(5);
+    advanceSeconds(20);
 
     assertThat(getState("s")).isEqualTo("failed/declined");
   }

@@ -110,7 +110,9 @@ public enum Rule {
   HOLD_AFTER_DECISION(4),
   /** Lane heads and deadlines are indexed. */
   OBLIGATION_INDEXES(3),
-  /** An overdue doubt that its policy forbids to resend is final once its attempts have lapsed. */
+  /**
+   * An overdue or cancelled doubt that may not be resent is final once its attempts have lapsed.
+   */
   OVERDUE_FINAL_DOUBTS(4),
   /** A provider can be repeatable, and can have operations and a resolver of credentials. */
   REST_PROVIDERS(3),

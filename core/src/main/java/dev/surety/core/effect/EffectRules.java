@@ -170,10 +170,11 @@ public final class EffectRules {
     return !mayResend && isOnlyResendLeft(obligation, contract, lapsedAttemptNumbers);
   }
 
-  /** Like {@link #isDoubtFinal}, for an overdue obligation whose policy forbids the resend. */
+  /** Like {@link #isDoubtFinal}, for a withdrawn obligation that R6 does not resend either. */
   public static boolean isOverdueDoubtFinal(
       OpenObligation obligation, ProviderDefinition provider, List<Integer> lapsedAttemptNumbers) {
-    return obligation.getWithdrawalCause() == Cause.CAUSE_DEADLINE
+    return isWithdrawn(obligation)
+        && !(provider.getContract().getPrepare() && obligation.getHandle().isEmpty())
         && !shouldFinishOverdue(obligation, provider)
         && isOnlyResendLeft(obligation, provider.getContract(), lapsedAttemptNumbers);
   }

@@ -22,6 +22,11 @@ public enum Observation {
   /** Leaders have watched the doubt for long enough on their monotonic clocks. */
   DOUBT_WATCHED,
   PAUSED_SINCE_LAST_REPLY,
+  /**
+   * The leader has known the last attempt for so long that its not-after time should have passed.
+   * Only the provider's clock would prove that, but an abort is safe at any time.
+   */
+  DEADLINES_PASSED,
   /** The pinned settings fail, and no lookup has tried the current ones since. */
   HAS_UNTRIED_SETTINGS,
   /** The partition has committed Rule.UNCONFIRMED_RESENDS. */

@@ -45,7 +45,7 @@ public final class StepRules {
           && observed.test(RESENDS_UNCONFIRMED)) {
         step = Step.SEND;
       }
-      step = selectProvingCall(step, obligation, contract, now, lapsedAttemptNumbers, observed);
+      step = selectProvingCall(step, obligation, contract, lapsedAttemptNumbers, observed);
       if (shouldGiveUp(step, obligation, provider, now, lapsedAttemptNumbers, observed)) {
         return Step.GIVE_UP;
       }
@@ -93,7 +93,6 @@ public final class StepRules {
       Step step,
       OpenObligation obligation,
       Contract contract,
-      TimeRange now,
       List<Integer> lapsedAttemptNumbers,
       Predicate<Observation> observed) {
     if (step == Step.ABORT
@@ -110,7 +109,7 @@ public final class StepRules {
         && !EffectRules.hasInconclusiveSend(obligation)
         && (EffectRules.hasAcknowledgedSend(obligation)
             || !(Attempts.haveLapsed(obligation, lapsedAttemptNumbers)
-                || haveDeadlinesPassed(obligation, contract, now)))
+                || (contract.getEnforcesDeadline() && observed.test(Observation.DEADLINES_PASSED))))
         && !observed.test(ABORT_IS_URGENT)) {
       return step; // An abort now would end a running job, or a request that is only slow.
     }
@@ -119,14 +118,6 @@ public final class StepRules {
                 || (needsAbort && observed.test(NEEDS_LOOKUP_BEFORE_ABORT)))
         ? Step.LOOKUP
         : Step.ABORT;
-  }
-
-  /** Only the provider's clock proves a lapse, but an abort is safe at any time. */
-  private static boolean haveDeadlinesPassed(
-      OpenObligation obligation, Contract contract, TimeRange now) {
-    return contract.getEnforcesDeadline()
-        && Attempts.haveLapsed(
-            obligation, Attempts.listLapsedByProviderClock(obligation, contract, now.earliestMs()));
   }
 
   /** R8, for an obligation whose step is otherwise {@code step}. */

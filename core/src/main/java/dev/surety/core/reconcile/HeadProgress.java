@@ -116,6 +116,8 @@ final class HeadProgress {
   private double jitter = 1;
   private int keyWindowAttemptNumber = -1;
   private long keyWindowSeenNs;
+  private int seenAttemptCount;
+  private long attemptSeenNs;
   private long watchedDoubtStartMs = Long.MIN_VALUE;
   private long doubtWatchStartNs;
   private boolean keyWindowClosed;
@@ -150,6 +152,20 @@ final class HeadProgress {
       keyWindowSeenNs = nowNs;
     }
     return nowNs - keyWindowSeenNs >= MILLISECONDS.toNanos(Contracts.getKeyWindowMs(contract));
+  }
+
+  /** Whether the last attempt's call and its request_lifetime have had time to end. */
+  boolean haveDeadlinesPassed(OpenObligation obligation, ProviderDefinition provider, long nowNs) {
+    if (seenAttemptCount != obligation.getHistory().getAttemptCount()) {
+      seenAttemptCount = obligation.getHistory().getAttemptCount();
+      attemptSeenNs = nowNs;
+    }
+    Contract contract = provider.getContract();
+    long waitMs =
+        Contracts.getSendLeaseMs(contract)
+            + provider.getCallTimeoutMs()
+            + contract.getRequestLifetimeMs();
+    return nowNs - attemptSeenNs >= MILLISECONDS.toNanos(waitMs);
   }
 
   /** Returns when the watch of the current doubt began, counting that of earlier leaders. */

@@ -179,6 +179,8 @@ final class StepPlanner {
           progress.needsLookupBeforeAbort(isAbortUrgent(progress, provider));
       case DOUBT_WATCHED -> isWatched;
       case PAUSED_SINCE_LAST_REPLY -> progress.pausedSinceLastReply;
+      case DEADLINES_PASSED ->
+          progress.haveDeadlinesPassed(obligation, provider, context.getMonotonicNs());
       case HAS_UNTRIED_SETTINGS ->
           isBlockedByOutdatedSettings(obligation, provider)
               && shouldVerifySettings(progress, obligation, provider);

@@ -39,6 +39,7 @@ final class SimulatedProvider {
   private final Map<String, Long> failedLookupTimesNs = new HashMap<>();
 
   private final Map<String, Long> lastSendTimesNs = new HashMap<>();
+  private final Map<String, Long> lastDeadlinesMs = new HashMap<>();
   private long outageEndNs;
 
   SimulatedProvider(SimulatedCluster cluster, Contract contract) {
@@ -61,6 +62,7 @@ final class SimulatedProvider {
     } else if (call.kind() == CallKind.CALL_KIND_SEND) {
       failedLookupTimesNs.computeIfPresent(key, (_, timeNs) -> timeNs > startNs ? timeNs : null);
       lastSendTimesNs.put(key, timeline.getNowNs());
+      call.notAfterMs().ifPresent(timeMs -> lastDeadlinesMs.merge(key, timeMs, Math::max));
     }
     double ambiguity = cluster.scenario.ambiguityProbability();
     boolean beganUnderFaults = cluster.hasFaults();
@@ -324,7 +326,13 @@ final class SimulatedProvider {
       return true;
     }
     long ageMs = (timeline.getNowNs() - sendNs) / Timeline.NS_PER_MS;
-    return (ageMs >= contract.getRequestLifetimeMs()
+    // A paused sender's request can arrive after its deadline, and is then refused.
+    boolean isPastDeadline =
+        contract.getEnforcesDeadline()
+            && timeline.getWallMs()
+                > lastDeadlinesMs.getOrDefault(
+                    call.obligation().getIdempotencyKey(), Long.MAX_VALUE);
+    return ((ageMs >= contract.getRequestLifetimeMs() || isPastDeadline)
             && !cluster.checker.obligations.abortsKnownJob(call))
         || mayRetentionEnd(call, ageMs);
   }
@@ -358,7 +366,10 @@ final class SimulatedProvider {
 
   /** Rule R4: no lookup can prove absence, and the key window has closed or the send has lapsed. */
   private boolean isAbortNeededForProof(ProviderCall call, Operation operation) {
-    if (contract.hasLookupLagMs() && contract.hasRequestLifetimeMs()) {
+    // After a 2xx that proves nothing, no lookup proves absence.
+    if (contract.hasLookupLagMs()
+        && contract.hasRequestLifetimeMs()
+        && !operation.answeredByProxy) {
       return false;
     }
     if (!contract.hasKeyRetentionMs()) {
