@@ -9,6 +9,7 @@ import dev.surety.core.leader.PartitionSettings;
 import dev.surety.core.memory.PartitionMemory;
 import dev.surety.core.port.WorkerLink;
 import dev.surety.core.state.StreamKeys;
+import dev.surety.core.state.Table;
 import dev.surety.protocol.BudgetReservation;
 import dev.surety.protocol.Checkpoint;
 import dev.surety.protocol.Delivery;
@@ -39,6 +40,85 @@ class TaskBudgetTest {
 
   private PartitionFixture fixture = createFixture(FeatureVersions.LATEST);
   private int headReadCount;
+
+  @Test
+  void dispatchesABoundedNumberOfDeliveriesForAllProcessorsInTurn() {
+    addProcessors(PROCESSOR_COUNT);
+    createBacklog(400, "a", "");
+    fixture.workerResponds = false;
+    fixture.partition.addWorker(fixture);
+
+    assertThat(measureLargestTask(fixture.deliveries::size)).isBetween(1, 1024);
+    assertThat(fixture.deliveries).hasSize(400 * PROCESSOR_COUNT);
+  }
+
+  @Test
+  void pausesDeliveriesAtTheNodesPoolAndStarvesNoProcessor() {
+    addProcessors(30);
+    createBacklog(20, "a", "x".repeat(1_000_000));
+    var worker = new StalledWorker();
+    fixture.partition.addWorker(worker);
+
+    for (int round = 0; round < 30; round++) {
+      fixture.advanceTime(Duration.ofMillis(20));
+      assertThat(memory.deliveries.getUsed()).isBetween(1L, 18L << 20);
+      worker.socket.release(memory.deliveries, 1_000_000);
+    }
+
+    assertThat(worker.processorIds.subList(0, 45).stream().distinct()).hasSize(30);
+  }
+
+  @Test
+  void boundsTheUnansweredDeliveriesOfAllProcessors() {
+    memory.setReplicaCount(100);
+    addProcessors(PROCESSOR_COUNT);
+    fixture.workerResponds = false;
+
+    for (int index = 0; index < 400; index++) {
+      fixture.append("s" + index, createEvent("a", "t"));
+    }
+
+    assertThat(fixture.deliveries.size()).isBetween(PROCESSOR_COUNT, 1000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4})
+  void readsFewLargeHeadsInEachTaskOfANewLeaderThatLosesItsWorker(int featureVersion) {
+    memory.setReplicaCount(12); // The caches hold few heads.
+    fixture = createFixture(featureVersion);
+    storeManyKeys(200);
+    createBacklog(200, "b", "");
+    fixture.workerResponds = false;
+    fixture.connectsWorker = false;
+    fixture.restart();
+    fixture.isCorrupt =
+        key -> {
+          headReadCount += key[0] == Table.STREAMS.createKey().getBytes()[0] ? 1 : 0;
+          return false;
+        };
+
+    fixture.partition.startLeading(100, fixture);
+    fixture.partition.addWorker(fixture);
+    assertThat(measureLargestTask(() -> headReadCount)).isBetween(1, 400);
+    assertThat(fixture.deliveries).hasSize(200 * PROCESSOR_COUNT);
+
+    fixture.partition.removeWorker(fixture);
+    fixture.skipTime(Duration.ofSeconds(1));
+    assertThat(measureLargestTask(() -> headReadCount)).isBetween(1, 400);
+  }
+
+  @Test
+  void boundsTheLargeHeadsThatOneEntryRewrites() {
+    storeManyKeys(100);
+    createBacklog(100, "b", "");
+    fixture.entries.clear();
+
+    fixture.partition.addWorker(fixture);
+    fixture.advanceTime(Duration.ofSeconds(1));
+
+    assertThat(fixture.deliveries).hasSize(100 * PROCESSOR_COUNT);
+    assertThat(fixture.entries).allMatch(entry -> entry.getCommandsCount() < 64);
+  }
 
   @Test
   void firstCommitAfterAnUpgradeEncodesTheInlineStatesOfItsStream() {
@@ -103,9 +183,7 @@ class TaskBudgetTest {
     return created;
   }
 
-  /**
-   * Runs the leader until it is idle. Returns the most that one task has added to {@code count}.
-   */
+  /** Runs the leader until it is idle. Returns the most that one task has added to {@code count}. */
   private int measureLargestTask(IntSupplier count) {
     int maxCount = 0;
     for (long nextNs = 0; nextNs <= fixture.getMonotonicNs(); ) {
@@ -121,8 +199,7 @@ class TaskBudgetTest {
         next ->
             next.addAllProcessors(
                 IntStream.range(1, totalCount)
-                    .mapToObj(
-                        id -> createProcessor("p" + id, StartPosition.START_POSITION_EARLIEST))
+                    .mapToObj(id -> createProcessor("p" + id, StartPosition.START_POSITION_EARLIEST))
                     .toList()));
   }
 
@@ -156,8 +233,7 @@ class TaskBudgetTest {
     for (int start = 0; start < timerCount; start += 1000) {
       List<TimerChange> timers =
           IntStream.range(start, Math.min(timerCount, start + 1000))
-              .mapToObj(
-                  id -> TimerChange.newBuilder().setName("t" + id).setDueAtMs(dueAtMs).build())
+              .mapToObj(id -> TimerChange.newBuilder().setName("t" + id).setDueAtMs(dueAtMs).build())
               .toList();
       fixture.timerChanges = event -> timers;
       fixture.append(stream, createEvent("e" + start, "t"));

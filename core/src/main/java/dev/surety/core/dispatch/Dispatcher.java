@@ -1,5 +1,6 @@
 package dev.surety.core.dispatch;
 
+import dev.surety.core.leader.WorkBudget;
 import dev.surety.core.leader.IndexScanner;
 import dev.surety.core.leader.LeaderContext;
 import dev.surety.core.port.WorkerLink;
@@ -40,8 +41,10 @@ public final class Dispatcher {
 
   private long connectionCount;
 
-  /** Rotates, because the first processor can fill the log's queue. */
-  private int firstQueueIndex;
+  /** The next task starts after it, because a processor can use up a budget or fill the log. */
+  private int lastQueueIndex;
+
+  private boolean isWaitingForMemory;
 
   /**
    * @param onCommitSubmitted receives a commit's stream and outputs before the commit is proposed
@@ -199,19 +202,34 @@ public final class Dispatcher {
    */
   public boolean dispatchEvents() {
     selectActiveWorkers();
-    while (!markedStreams.isEmpty()) {
+    for (var work = new WorkBudget(state); !markedStreams.isEmpty() && !work.isExhausted(); ) {
+      work.addCost(1);
       hosts.addHosts(markedStreams.removeFirst());
     }
     long nowNs = context.getMonotonicNs();
+    var budget = new DispatchBudget(context);
     boolean unfinished = false;
     int queueCount = hosts.queues.size();
-    firstQueueIndex = firstQueueIndex + 1 < queueCount ? firstQueueIndex + 1 : 0;
-    for (int index = 0; index < queueCount; index++) {
-      ProcessorQueue queue = hosts.queues.get((firstQueueIndex + index) % queueCount);
+    int startIndex = lastQueueIndex + 1;
+    for (int count = 0; count < queueCount; count++) {
+      int index = (startIndex + count) % queueCount;
+      ProcessorQueue queue = hosts.queues.get(index);
       advanceTime(queue, nowNs);
-      unfinished |= scheduler.dispatchQueue(queue);
+      if (!budget.isExhausted()) {
+        unfinished |= scheduler.dispatchQueue(queue, budget);
+        if (count == 0 || budget.isExhausted()) {
+          lastQueueIndex = index;
+        }
+      }
     }
-    return unfinished;
+    isWaitingForMemory = budget.isMemoryExhausted();
+    return !markedStreams.isEmpty()
+        || (!isWaitingForMemory && (unfinished || budget.isExhausted()));
+  }
+
+  /** Whether the last {@link #dispatchEvents} ended with a full pool, whose release wakes nobody. */
+  public boolean isWaitingForMemory() {
+    return isWaitingForMemory;
   }
 
   private void advanceTime(ProcessorQueue queue, long nowNs) {

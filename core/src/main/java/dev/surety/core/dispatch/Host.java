@@ -79,6 +79,9 @@ final class Host {
   /** The key at which a pass over the index has found it, until it is first parked. */
   @Nullable Key scanKey;
 
+  /** The size of the stream's head at the host's last turn. Each of its commands rewrites that. */
+  int headBytes;
+
   private int eventLimit = DEFAULT_EVENT_LIMIT;
   private State state = State.UNASSIGNED;
 

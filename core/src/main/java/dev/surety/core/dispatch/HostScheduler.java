@@ -1,12 +1,12 @@
 package dev.surety.core.dispatch;
 
+import dev.surety.protocol.StreamHead;
+import dev.surety.core.leader.WorkBudget;
 import dev.surety.core.dispatch.Host.State;
 import dev.surety.core.leader.LeaderContext;
-import dev.surety.core.leader.WorkBudget;
 import dev.surety.core.state.PartitionState;
 import dev.surety.core.state.StreamKeys;
 import dev.surety.protocol.Checkpoint;
-import dev.surety.protocol.StreamHead;
 import org.jspecify.annotations.Nullable;
 
 /** Gives the ready hosts of one processor their turns, and chooses the worker for each. */
@@ -28,14 +28,10 @@ final class HostScheduler {
   }
 
   /** Sends what credit allows. Returns whether it stopped only to give other work a turn. */
-  boolean dispatchQueue(ProcessorQueue queue) {
+  boolean dispatchQueue(ProcessorQueue queue, DispatchBudget budget) {
     boolean hadLoad = !queue.loadingHosts.isEmpty();
     if (!hadLoad && queue.findNextHost() == null) {
       return false;
-    }
-    var budget = new DispatchBudget(context);
-    if (budget.isExhausted()) {
-      return true;
     }
     // The load goes first, because the ready hosts may use up the credit.
     boolean hasReadPage = continueLoading(queue);
@@ -86,6 +82,8 @@ final class HostScheduler {
       if (host.stateLoad == null || !host.stateLoad.isComplete()) {
         if (budget.isExhausted()) {
           return true;
+        } else if (!queue.deliveredShare.hasCapacity()) {
+          break;
         }
       }
       budget.addCost(1);
@@ -150,6 +148,7 @@ final class HostScheduler {
   private @Nullable Checkpoint findRunnableCheckpoint(Host host, StreamKeys keys) {
     ProcessorQueue queue = host.queue;
     StreamHead head = state.getHead(keys);
+    host.headBytes = head.getSerializedSize();
     Checkpoint checkpoint = PartitionState.findCheckpoint(head, queue.processorId);
     if (checkpoint == null || !state.isBehind(checkpoint)) {
       hosts.removeHost(queue.removeHost(host));

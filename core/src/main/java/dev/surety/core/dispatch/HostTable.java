@@ -1,5 +1,6 @@
 package dev.surety.core.dispatch;
 
+import dev.surety.core.leader.WorkBudget;
 import dev.surety.core.dispatch.Host.State;
 import dev.surety.core.leader.IndexScanner;
 import dev.surety.core.leader.LeaderContext;
@@ -34,6 +35,12 @@ final class HostTable {
   /** Further parked hosts stay in that index too. */
   private static final int MAX_PARKED_BYTES = 9 << 20;
 
+  /** Further hosts stay ready. A worker's credit alone would multiply with the processors. */
+  private static final int MAX_DELIVERED_BYTES = 12 << 20;
+
+  /** The limit on an entry's commands is sufficient for heads up to this size. */
+  private static final int MAX_SMALL_HEAD_BYTES = 4 << 10;
+
   private static final long FIRST_BACKOFF_MS = 250;
 
   final IndexScanner<OffsetValue> scanner;
@@ -45,6 +52,7 @@ final class HostTable {
   private final Map<String, ProcessorQueue> queuesById = new HashMap<>();
   private final HostBudget readyBudget;
   private final HostBudget parkedBudget;
+  private final HostBudget deliveredBudget;
 
   /** The host whose state has to stay as it is. */
   private Host.@Nullable Id pausedId;
@@ -61,6 +69,7 @@ final class HostTable {
     state = context.state();
     readyBudget = new HostBudget(context, MAX_READY_BYTES);
     parkedBudget = new HostBudget(context, MAX_PARKED_BYTES);
+    deliveredBudget = new HostBudget(context, MAX_DELIVERED_BYTES);
     scanner =
         new IndexScanner<>(
             context,
@@ -96,7 +105,7 @@ final class HostTable {
   ProcessorQueue getQueue(String processorId) {
     ProcessorQueue queue = queuesById.get(processorId);
     if (queue == null) {
-      queue = new ProcessorQueue(processorId, readyBudget, parkedBudget);
+      queue = new ProcessorQueue(processorId, readyBudget, parkedBudget, deliveredBudget);
       queuesById.put(processorId, queue);
       queues.add(queue);
     }
@@ -197,6 +206,7 @@ final class HostTable {
         .batcher()
         .submit(
             command.setStream(host.id.stream()),
+            /* writtenBytes= */ Math.max(0, host.headBytes - MAX_SMALL_HEAD_BYTES),
             result -> {
               // At the term's end nothing is left to do, and the store may be unreadable.
               if (!result.equals(CommandResult.UNKNOWN)) {
@@ -238,7 +248,16 @@ final class HostTable {
   }
 
   void unparkHosts(ProcessorQueue queue) {
-    queue.parkedHosts.listHosts().forEach(host -> unparkHost(host.id));
+    var budget = new WorkBudget(state);
+    for (Host host : queue.parkedHosts.listHosts()) {
+      if (budget.isExhausted()) {
+        queue.parkedHosts.removeHost(host);
+        resumeHostAfter(host, 0);
+      } else {
+        budget.addCost(1);
+        unparkHost(host.id);
+      }
+    }
     queue.parkedHosts.rotation.restartRound();
     rescanOmittedHosts(queue);
   }
@@ -337,11 +356,13 @@ final class HostTable {
     if (failure.getFailureCount() == 0 || failure.getParked()) {
       resumeHost(host);
     } else {
-      host.enterState(State.BACKING_OFF);
-      context.scheduleAfter(
-          FIRST_BACKOFF_MS << (failure.getFailureCount() - 1),
-          () -> resumeHost(host.leaveState(State.BACKING_OFF)));
+      resumeHostAfter(host, FIRST_BACKOFF_MS << (failure.getFailureCount() - 1));
     }
+  }
+
+  private void resumeHostAfter(Host host, long delayMs) {
+    host.enterState(State.BACKING_OFF);
+    context.scheduleAfter(delayMs, () -> resumeHost(host.leaveState(State.BACKING_OFF)));
   }
 
   private void rescanOmittedHosts(ProcessorQueue queue) {

@@ -87,11 +87,13 @@ final class PendingDelivery {
 
   void takeCredit() {
     credit.addDelivery(this);
+    host.queue.deliveredShare.addHost(host);
     slot.suspectCount += level.isLimited() ? 1 : 0;
   }
 
   void returnCredit() {
     credit.removeDelivery(this);
+    host.queue.deliveredShare.removeHost(host);
     slot.suspectCount -= level.isLimited() ? 1 : 0;
   }
 

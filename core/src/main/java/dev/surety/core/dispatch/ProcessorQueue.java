@@ -23,6 +23,9 @@ final class ProcessorQueue {
   final WorkerPool workers = new WorkerPool();
   final ParkedHosts parkedHosts;
 
+  /** Counts the deliveries that hold credit. */
+  final HostBudget.Share deliveredShare;
+
   /** Only the first holds a part of its state. */
   final Deque<Host> loadingHosts = new ArrayDeque<>();
 
@@ -40,7 +43,8 @@ final class ProcessorQueue {
   /** Counts the ready, waiting and deferred hosts. */
   private final HostBudget.Share share;
 
-  ProcessorQueue(String processorId, HostBudget readyBudget, HostBudget parkedBudget) {
+  ProcessorQueue(String processorId, HostBudget readyBudget, HostBudget parkedBudget, HostBudget deliveredBudget) {
+    deliveredShare = deliveredBudget.new Share();
     this.processorId = processorId;
     share = readyBudget.new Share();
     parkedHosts = new ParkedHosts(parkedBudget.new Share());

@@ -3,6 +3,7 @@ package dev.surety.core.partition;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import dev.surety.core.leader.WorkBudget;
 import dev.surety.core.admission.AppendAdmission;
 import dev.surety.core.dispatch.Dispatcher;
 import dev.surety.core.leader.BackfillRunner;
@@ -10,7 +11,6 @@ import dev.surety.core.leader.LeaderContext;
 import dev.surety.core.leader.PurgeRunner;
 import dev.surety.core.leader.TimerRunner;
 import dev.surety.core.leader.UnconfirmedTimers;
-import dev.surety.core.leader.WorkBudget;
 import dev.surety.core.memory.PartitionMemory;
 import dev.surety.core.port.LeaderLog;
 import dev.surety.core.query.RequestHandler;
@@ -85,15 +85,11 @@ final class PartitionLeader implements StateObserver {
     unconfirmedTimers.followRecoveries();
     boolean unfinished = reconciler.reconcileLanes();
     context.batcher().proposeBatches();
-    PartitionMemory memory = context.settings().memory();
-    boolean deliveriesPaused = memory.deliveries.isExhausted() || memory.commands.isExhausted();
-    if (!deliveriesPaused) {
-      unfinished |= dispatcher.dispatchEvents();
-    }
+    unfinished |= dispatcher.dispatchEvents();
     context.batcher().proposeBatches();
     requests.answerWaiters();
     long waitMs = unfinished ? 0 : Math.min(nextMs, nowMs + MAX_WALL_WAIT_MS) - nowMs;
-    if (deliveriesPaused) {
+    if (dispatcher.isWaitingForMemory()) {
       waitMs = Math.min(waitMs, ResourceBudget.RETRY_INTERVAL_MS);
     }
     return Math.max(
