@@ -28,9 +28,16 @@ class ClockMutantTest extends MutantTest {
         new Mutant(
             "IGNORE_HOLDOVER",
             "core.time.ClusterClock",
-            "wall.clampRange(holdover);",
-            "wall;",
+            ".clampRange(holdover)",
+            "",
             Detector.runTest("core.time.ClusterClockTest#decidesADisagreementByTheHoldoverClocks")),
+        new Mutant(
+            "COUNT_ONLY_HEARD_CLOCKS",
+            "core.time.ClusterClock",
+            "Math.max(clockCount, memberCount)",
+            "clockCount",
+            Detector.runTest(
+                "core.time.ClusterClockTest#keepsBothBoundsIfTwoWrongNodesOfFiveRebootBesideOneOther")),
         new Mutant(
             "DATE_BY_EARLIER_BOUND",
             "core.leader.CommandBatcher",

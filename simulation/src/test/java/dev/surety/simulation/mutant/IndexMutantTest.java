@@ -62,7 +62,7 @@ class IndexMutantTest extends MutantTest {
             "&& !(isRetentionEnding && mark != null)",
             "",
             Detector.runTest(
-                "simulation.ArchiveSimulationTest#resolvesUncachedJobsWithinTheRetention")),
+                "core.reconcile.LaneEvictionTest#keepsALaneWhoseRetentionEndsUntilItsTurn")),
         new Mutant(
             "EVICT_DURING_RESOLUTION",
             "core.reconcile.Lane",
