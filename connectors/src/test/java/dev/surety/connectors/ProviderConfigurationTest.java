@@ -279,8 +279,15 @@ class ProviderConfigurationTest {
   void refusesMoreAccountsThanTheHeapCanApply() {
     var yaml =
         new StringBuilder(
-            "providers:\n  p:\n    connector: http\n    url: http://localhost/\n    success: protocol\n"
-                + "    contract: {key_retention: 24h}\n    accounts:\n");
+            """
+            providers:
+              p:
+                connector: http
+                url: http://localhost/
+                success: protocol
+                contract: {key_retention: 24h}
+                accounts:
+            """);
     for (int index = 0; index < 1000; index++) {
       yaml.append("      a%d: {token: \"env:T\"}\n".formatted(index));
     }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.net.InetAddress;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.surety.client.NewEvent;
 import dev.surety.client.ObligationStatus;
@@ -228,7 +229,7 @@ class WaitApiTest extends NodeTestBase {
   @Test
   void waitEndsWithItsConnection() throws Exception {
     String body = createEffect("a", "fail");
-    try (var socket = new Socket("127.0.0.1", URI.create(api.getUrl().toString()).getPort())) {
+    try (var socket = new Socket(InetAddress.getLoopbackAddress(), URI.create(api.getUrl().toString()).getPort())) {
       String request =
           "POST /v1/streams/abandoned/events?wait=processed&timeout=60s HTTP/1.1\r\n"
               + "Authorization: Bearer %s\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n%s";
