@@ -2,6 +2,7 @@ package dev.surety.core.dispatch;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.surety.core.leader.WorkBudget;
 import dev.surety.core.dispatch.Host.State;
 import dev.surety.core.leader.LeaderContext;
 import dev.surety.core.port.WorkerLink;
@@ -115,12 +116,17 @@ final class DeliveryTracker {
     long suspectCount = lost.stream().filter(each -> each.level != SuspectRange.Level.NONE).count();
     deliveries.values().removeIf(isLost);
     countRolloutLosses(lost);
+    var budget = new WorkBudget(context.state());
     // Each goes to the front of its queue, so the oldest has to be the last.
     for (PendingDelivery delivery : lost.reversed()) {
       delivery.returnCredit();
       Host host = delivery.host.leaveState(State.DELIVERED);
-      if (delivery.slot.draining) {
-        hosts.restoreHostAfter(host, 0); // The worker was told to stop, so no event is suspected.
+      if (delivery.slot.draining) { // The worker was told to stop, so no event is suspected.
+        if (budget.isExhausted()) {
+          hosts.restoreHostAfter(host, 0);
+        } else {
+          hosts.restoreHost(host);
+        }
         continue;
       }
       if (delivery.level != SuspectRange.Level.NONE) {
