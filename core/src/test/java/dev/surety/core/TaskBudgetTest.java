@@ -183,7 +183,9 @@ class TaskBudgetTest {
     return created;
   }
 
-  /** Runs the leader until it is idle. Returns the most that one task has added to {@code count}. */
+  /**
+   * Runs the leader until it is idle. Returns the most that one task has added to {@code count}.
+   */
   private int measureLargestTask(IntSupplier count) {
     int maxCount = 0;
     for (long nextNs = 0; nextNs <= fixture.getMonotonicNs(); ) {
@@ -199,7 +201,8 @@ class TaskBudgetTest {
         next ->
             next.addAllProcessors(
                 IntStream.range(1, totalCount)
-                    .mapToObj(id -> createProcessor("p" + id, StartPosition.START_POSITION_EARLIEST))
+                    .mapToObj(
+                        id -> createProcessor("p" + id, StartPosition.START_POSITION_EARLIEST))
                     .toList()));
   }
 
@@ -233,7 +236,8 @@ class TaskBudgetTest {
     for (int start = 0; start < timerCount; start += 1000) {
       List<TimerChange> timers =
           IntStream.range(start, Math.min(timerCount, start + 1000))
-              .mapToObj(id -> TimerChange.newBuilder().setName("t" + id).setDueAtMs(dueAtMs).build())
+              .mapToObj(
+                  id -> TimerChange.newBuilder().setName("t" + id).setDueAtMs(dueAtMs).build())
               .toList();
       fixture.timerChanges = event -> timers;
       fixture.append(stream, createEvent("e" + start, "t"));

@@ -2,9 +2,9 @@ package dev.surety.core.dispatch;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import dev.surety.core.leader.WorkBudget;
 import dev.surety.core.dispatch.Host.State;
 import dev.surety.core.leader.LeaderContext;
+import dev.surety.core.leader.WorkBudget;
 import dev.surety.core.port.WorkerLink;
 import dev.surety.protocol.Command;
 import dev.surety.protocol.CountLostDeliveries;

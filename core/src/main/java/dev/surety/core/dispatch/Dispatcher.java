@@ -1,8 +1,8 @@
 package dev.surety.core.dispatch;
 
-import dev.surety.core.leader.WorkBudget;
 import dev.surety.core.leader.IndexScanner;
 import dev.surety.core.leader.LeaderContext;
+import dev.surety.core.leader.WorkBudget;
 import dev.surety.core.port.WorkerLink;
 import dev.surety.core.state.PartitionState;
 import dev.surety.protocol.Checkpoint;
@@ -227,7 +227,9 @@ public final class Dispatcher {
         || (!isWaitingForMemory && (unfinished || budget.isExhausted()));
   }
 
-  /** Whether the last {@link #dispatchEvents} ended with a full pool, whose release wakes nobody. */
+  /**
+   * Whether the last {@link #dispatchEvents} ended with a full pool, whose release wakes nobody.
+   */
   public boolean isWaitingForMemory() {
     return isWaitingForMemory;
   }

@@ -1,12 +1,12 @@
 package dev.surety.core.dispatch;
 
-import dev.surety.protocol.StreamHead;
-import dev.surety.core.leader.WorkBudget;
 import dev.surety.core.dispatch.Host.State;
 import dev.surety.core.leader.LeaderContext;
+import dev.surety.core.leader.WorkBudget;
 import dev.surety.core.state.PartitionState;
 import dev.surety.core.state.StreamKeys;
 import dev.surety.protocol.Checkpoint;
+import dev.surety.protocol.StreamHead;
 import org.jspecify.annotations.Nullable;
 
 /** Gives the ready hosts of one processor their turns, and chooses the worker for each. */

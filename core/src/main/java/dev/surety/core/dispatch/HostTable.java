@@ -1,9 +1,9 @@
 package dev.surety.core.dispatch;
 
-import dev.surety.core.leader.WorkBudget;
 import dev.surety.core.dispatch.Host.State;
 import dev.surety.core.leader.IndexScanner;
 import dev.surety.core.leader.LeaderContext;
+import dev.surety.core.leader.WorkBudget;
 import dev.surety.core.processor.Failures;
 import dev.surety.core.state.CommandResult;
 import dev.surety.core.state.PartitionState;

@@ -43,7 +43,11 @@ final class ProcessorQueue {
   /** Counts the ready, waiting and deferred hosts. */
   private final HostBudget.Share share;
 
-  ProcessorQueue(String processorId, HostBudget readyBudget, HostBudget parkedBudget, HostBudget deliveredBudget) {
+  ProcessorQueue(
+      String processorId,
+      HostBudget readyBudget,
+      HostBudget parkedBudget,
+      HostBudget deliveredBudget) {
     deliveredShare = deliveredBudget.new Share();
     this.processorId = processorId;
     share = readyBudget.new Share();

@@ -3,7 +3,6 @@ package dev.surety.core.partition;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import dev.surety.core.leader.WorkBudget;
 import dev.surety.core.admission.AppendAdmission;
 import dev.surety.core.dispatch.Dispatcher;
 import dev.surety.core.leader.BackfillRunner;
@@ -11,7 +10,7 @@ import dev.surety.core.leader.LeaderContext;
 import dev.surety.core.leader.PurgeRunner;
 import dev.surety.core.leader.TimerRunner;
 import dev.surety.core.leader.UnconfirmedTimers;
-import dev.surety.core.memory.PartitionMemory;
+import dev.surety.core.leader.WorkBudget;
 import dev.surety.core.port.LeaderLog;
 import dev.surety.core.query.RequestHandler;
 import dev.surety.core.reconcile.CleanupRunner;

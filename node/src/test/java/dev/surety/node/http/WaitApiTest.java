@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.net.InetAddress;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.surety.client.NewEvent;
 import dev.surety.client.ObligationStatus;
@@ -16,6 +15,7 @@ import dev.surety.core.query.Responses;
 import dev.surety.node.ProcessLimits;
 import dev.surety.protocol.ErrorCode;
 import dev.surety.protocol.PartitionResponse;
+import java.net.InetAddress;
 import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpRequest.BodyPublishers;
@@ -229,7 +229,9 @@ class WaitApiTest extends NodeTestBase {
   @Test
   void waitEndsWithItsConnection() throws Exception {
     String body = createEffect("a", "fail");
-    try (var socket = new Socket(InetAddress.getLoopbackAddress(), URI.create(api.getUrl().toString()).getPort())) {
+    try (var socket =
+        new Socket(
+            InetAddress.getLoopbackAddress(), URI.create(api.getUrl().toString()).getPort())) {
       String request =
           "POST /v1/streams/abandoned/events?wait=processed&timeout=60s HTTP/1.1\r\n"
               + "Authorization: Bearer %s\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n%s";
