@@ -21,6 +21,19 @@ merge by instance or declared identity, and read the result back. Where the thre
 | Python's `bytes` | Refuse only a text that can be Base64 | Refusing every undeclared field, which would stop programs whose stored text can only be UTF-8 |
 | Python's event data | Require every field in the JSON, and also read it back | Only reading back. A class that is only written, as with `serialization_alias`, has no copy. Only the fields: a `Refund` with the fields of a `Charge` is read as one |
 
+## What it costs
+
+Microseconds for one `get`, `set` and commit of a value, as the best of three or four rounds in each of two runs, on a machine that was also running builds. The last Python column has one run.
+
+| Value | Python 0.4.0 | First version | With `_is_plain_copy` | TypeScript 0.4.0 | Now |
+|---|---|---|---|---|---|
+| An integer | 10, 6 | 10, 9 | 8 | 0.8, 1.1 | 1.1, 1.0 |
+| 40 objects, in Python with a time | 198, 256 | 719, 648 | 226 | 30, 41 | 37, 41 |
+| 40 objects with a decimal, in TypeScript a date | 383, 566 | 1,002, 991 | 636 | 204, 216 | 277, 314 |
+| 40 objects with an unknown field | 1,278, 1,420 | 5,317, 5,407 | 5,082 | 556, 506 | 952, 872 |
+
+So a rollback costs more than before, and other events little more.
+
 ## What remains
 
 - A changed object without a declaration still drops an unknown null, as the protocol allows.

@@ -1,6 +1,6 @@
 # A Python append on a second event loop hung
 
-- **Script.** `reports__python_append_on_second_event_loop_hangs`
+- **Script.** None. The tester's note is named `reports__python_append_on_second_event_loop_hangs`.
 - **Found by** a tester of 0.4.0 (a model).
 - **How it showed.** The second `asyncio.run` never ended.
 - **Cause.** The session raised `RuntimeError` in a task that completed its futures only for `SuretyError`.

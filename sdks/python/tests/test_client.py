@@ -160,3 +160,18 @@ async def test_a_page_is_readable_whatever_one_of_its_events_holds():
     async with connect_client(handle_request, token="token") as client:
         text, number = (await client.read("stream")).events
     assert (text.data, number.data_bytes) == ("\ud83d", b"1e99999999999999999999")
+
+
+@pytest.mark.parametrize(("restored_ids", "is_whole"), [("ab", True), ("cd", False), ("a", False)])
+async def test_a_listing_fails_if_a_restore_has_removed_its_records(restored_ids, is_whole):
+    histories = ["ab"]
+
+    async def handle_request(request):
+        ids, offset = histories.pop() if histories else restored_ids, int(request.query.get("from", 0))
+        record = {"offset": offset, "committed_at": "2030-01-01T00:00:00Z"}
+        records = [record | {"event": {"id": it, "type": "note"}} for it in ids[offset : offset + 1]]
+        return web.json_response({"records": records, "next_offset": offset + len(records), "end_offset": len(ids)})
+
+    async with connect_client(handle_request, token="token") as client:
+        with contextlib.nullcontext() if is_whole else pytest.raises(SuretyError, match="a restore"):
+            assert [event.id async for event in client.list_events("stream")] == ["a", "b"]

@@ -6,6 +6,7 @@ import sys
 
 import pytest
 
+from surety import ProcessorContext
 from surety._protocol import NodeMessage, WorkerMessage
 from surety._worker.frames import FrameReader, encode_frame
 
@@ -21,6 +22,10 @@ async def handle_event(event, context):
         time.sleep(3600)
     elif event.type == "hang":
         await asyncio.gather(*(asyncio.to_thread(time.sleep, 3600) for _ in range(32)))
+    elif event.type == "compute":
+        await asyncio.sleep(0.1)
+        time.sleep(0.02)
+        await asyncio.sleep(0.1)
     elif event.type == "terminate":
         child = multiprocessing.get_context("fork").Process(target=time.sleep, args=[60], daemon=True)
         child.start()
@@ -110,6 +115,19 @@ async def test_the_threads_of_a_timed_out_event_delay_no_other(tmp_path):
         assert "TimeoutError" in (await run_event(node, "hang")).error
         # On busy cores, an attempt can time out.
         assert "" in [(await run_event(node, "other")).error for _ in range(5)]
+
+
+async def test_an_event_does_not_time_out_while_it_waits_for_others_to_compute(tmp_path):
+    async with start_worker(tmp_path, "--event-timeout=3s") as (_, node, _):
+        delivery = {"processor_id": "test", "state_included": True, "events": [{"event": {"type": "compute"}}]}
+        node.send_message(deliveries=[delivery | {"stream": str(index), "epoch": index} for index in range(300)])
+        assert (await node.receive_field("results"))[0].error == ""
+
+
+@pytest.mark.parametrize("name", ["account", "supersede_key", "tag"])
+def test_an_empty_option_of_an_obligation_is_refused(name):
+    with pytest.raises(ValueError, match=f"{name}: must not be empty"):
+        ProcessorContext({}, [], 0, "all").record_obligation(provider="p", target="t", payload=1, **{name: ""})
 
 
 async def test_a_forked_child_ends_at_sigterm(tmp_path):

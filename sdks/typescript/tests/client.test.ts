@@ -157,3 +157,25 @@ test('invalid options and events are refused before any request', async (context
   await assert.rejects(client.append('stream', { ...createEvent(1), ...{ payload: 1 } }), /event\.payload: unknown/);
   assert.deepEqual(bodies, []);
 });
+
+for (const [id, endOffset] of [
+  ['other', 2],
+  ['0', 1],
+] as const) {
+  test(`a listing fails after a restore that leaves ${endOffset} events, the first with the id ${id}`, {
+    timeout: 60_000,
+  }, async (context) => {
+    const answerWith =
+      (firstId: string, end_offset: number): Handler =>
+      (response, _, request) => {
+        const offset = Number(new URL(request.url ?? '', 'http://node').searchParams.get('from'));
+        const record = { offset, committed_at: '2030-01-01T00:00:00Z', event: { id: firstId, type: 'note' } };
+        const records = offset < end_offset ? [record] : [];
+        response.end(JSON.stringify({ records, next_offset: offset + records.length, end_offset }));
+      };
+    const { client } = await createClient(context, [answerWith('0', 2), answerWith(id, endOffset)]);
+    const events = client.listEvents('stream');
+    await events.next();
+    await assert.rejects(events.next(), { status: 409 });
+  });
+}

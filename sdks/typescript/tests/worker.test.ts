@@ -2,19 +2,22 @@
 
 import assert from 'node:assert/strict';
 import { spawn, spawnSync } from 'node:child_process';
-import { once } from 'node:events';
+import { on, once } from 'node:events';
 import { mkdirSync, mkdtempSync, rmSync, writeFileSync } from 'node:fs';
 import type { Socket } from 'node:net';
 import { tmpdir } from 'node:os';
 import { dirname, join } from 'node:path';
+import { Readable } from 'node:stream';
 import { type TestContext, test } from 'node:test';
 import { parseWorkerOptions } from '@surety/sdk';
 import { surety } from '../generated/protocol.js';
 import { computeCrc32c } from '../src/crc32c.ts';
 import { HostRunner } from '../src/host/host-runner.ts';
 import { StateCache } from '../src/host/host-state.ts';
+import { readLines } from '../src/testing/kit-server.ts';
 import { hashPackage } from '../src/worker/build-hash.ts';
 import { encodeFrame, FrameReader } from '../src/worker/frames.ts';
+import { decodeMessage } from '../src/worker/node-session.ts';
 import { startServer, stopProcess, waitUntilPasses } from './cluster.ts';
 
 test('frames survive any chunking, and every damaged bit after the first frame is detected', () => {
@@ -147,7 +150,10 @@ async function startBusyWorker(
     );
     const deliveries = Array.from({ length: deliveryCount }, (_, index) => createDelivery(index + 1));
     socket.on('error', () => {}).on('end', () => socket.destroy());
-    socket.on('data', () => {
+    const reader = new FrameReader();
+    socket.on('data', (chunk) => {
+      for (const { error } of reader.addChunk(chunk).flatMap((bytes) => surety.WorkerMessage.decode(bytes).results))
+        worker.emit('result', error);
       socket.write(encodeFrame([surety.NodeMessage.encode({ deliveries: deliveries.splice(0) }).finish()], true));
     });
   });
@@ -176,12 +182,16 @@ test('a blocked worker exits as process 1 of its container', { skip, timeout: 60
 });
 
 test('a host whose calls hang fails plainly, starts few further calls, and continues when they end', async (context) => {
-  context.mock.method(performance, 'now', () => 0);
+  let nowMs = 0;
+  context.mock.method(performance, 'now', () => nowMs);
   let endOutage = () => {};
   const outage = new Promise<void>((resolve) => {
     endOutage = resolve;
   });
-  const handler = context.mock.fn(() => outage);
+  const handler = context.mock.fn(() => {
+    nowMs += 20;
+    return outage;
+  });
   const runner = new HostRunner([{ id: 'test', start: 'latest', process: handler }], new StateCache(0), 10);
   const bytes = surety.Delivery.encode(createDelivery(1)).finish();
   for (let count = 0; count < 6; count++) {
@@ -194,3 +204,64 @@ test('a host whose calls hang fails plainly, starts few further calls, and conti
   await outage;
   assert.equal((await runner.runDelivery(surety.Delivery.decode(bytes))).processedCount, 1);
 });
+
+test('handlers that resume and compute one after another neither time out nor end the worker', async (context) => {
+  // All resume in one callback, and together they compute for twice the timeout.
+  const source = `
+    let startCount = 0;
+    let resume;
+    const resumed = new Promise((resolve) => { resume = resolve; });
+    async function handleEvent() {
+      if (++startCount === 400) setTimeout(resume, 1);
+      await resumed;
+      Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 20);
+      await new Promise((resolve) => setTimeout(resolve, 1));
+    }`;
+  const worker = await startBusyWorker(context, source, 400, 4000);
+  worker.on('exit', () => worker.emit('result', 'the worker has exited'));
+  let resultCount = 0;
+  for await (const [error] of on(worker, 'result')) {
+    assert.equal(error, '');
+    if (++resultCount === 400) break;
+  }
+});
+
+test('endless loops that await still end the worker', { timeout: 60_000 }, async (context) => {
+  const source = `
+    const resumed = new Promise((resolve) => setTimeout(resolve, 300));
+    async function handleEvent() { for (;;) await resumed; }`;
+  assert.equal((await once(await startBusyWorker(context, source, 100, 1000), 'exit'))[1], 'SIGKILL');
+});
+
+test('the I/O thread decodes no state of a large delivery, and passes all of it on', () => {
+  const state = Array.from({ length: 1000 }, (_, index) => ({ key: `${index}`, valueJson: Buffer.from('1') }));
+  const delivery = { ...createDelivery(7), state, startTimeoutMs: 5 };
+  const [message, [bytes]] = decodeMessage(
+    surety.NodeMessage.encode({ deliveries: [delivery], drained: true }).finish(),
+  );
+  const [header] = message.deliveries;
+  assert.deepEqual([message.drained, header?.stream, header?.startTimeoutMs, header?.state], [true, '7', 5, []]);
+  assert.equal(surety.Delivery.decode(bytes as Uint8Array).state.length, 1000);
+});
+
+test("a line of the test kit's server ends only at a line feed", async () => {
+  const bytes = [...Buffer.from('a\u2028b\u2029c\nd\n')].map((byte) => Buffer.of(byte));
+  const lines: string[] = [];
+  for await (const line of readLines(Readable.from(bytes, { objectMode: false }))) lines.push(line);
+  assert.deepEqual(lines, ['a\u2028b\u2029c', 'd']);
+});
+
+for (const fields of [{ account: '' }, { account: null as never }, { supersedeKey: '' }, { tag: '' }]) {
+  test(`an obligation with ${JSON.stringify(fields)} fails its event`, async () => {
+    const obligation = { provider: 'payments', target: 'customer', payload: 1, ...fields };
+    const runner = new HostRunner(
+      [{ id: 'test', start: 'latest', process: (_, context) => context.recordObligation(obligation) }],
+      new StateCache(0),
+      10_000,
+    );
+    const { error } = await runner.runDelivery(
+      surety.Delivery.decode(surety.Delivery.encode(createDelivery(1)).finish()),
+    );
+    assert.match(error ?? '', /must not be empty/);
+  });
+}

@@ -3,13 +3,15 @@
 import sys
 from collections import deque
 from collections.abc import Callable, Mapping, Set
-from datetime import datetime, time
+from datetime import date, datetime, time, timedelta, timezone
 from decimal import Decimal
 from enum import Enum
 from functools import cached_property
 from typing import Any
+from uuid import UUID
 
 from pydantic import BaseModel
+from pydantic_core import TzInfo
 
 from surety._schemas import WHOLE_VALUE, get_class_format, is_class_instance
 
@@ -17,6 +19,10 @@ _SCALAR_TYPES = (str, int, float, bool, type(None))
 _SEQUENCE_TYPES = (list, tuple, deque)
 _LIBRARY_MODULES = sys.stdlib_module_names | {"pydantic", "pydantic_core"}
 _ABSENT = object()
+# `==` ignores nothing that matters in these.
+_EXACT_TYPES = frozenset([*_SCALAR_TYPES, Decimal, date, timedelta, UUID])
+_FIXED_ZONE_TYPES = frozenset([type(None), timezone, TzInfo])
+_MAX_PLAIN_DEPTH = 16
 
 
 class DifferenceError(ValueError):
@@ -43,7 +49,7 @@ class Comparison:
         self._ancestor_ids: set[int] = set()
 
     def compare_values(self, value: Any, copy: Any) -> None:
-        if value is copy or (type(value) in _SCALAR_TYPES and type(copy) is type(value) and value == copy):
+        if value is copy or _is_plain_copy(value, copy, _MAX_PLAIN_DEPTH):
             return
         if self._check_untyped and _is_untyped_copy(value, copy):
             self._check_untyped(value)
@@ -103,6 +109,42 @@ class Comparison:
         except DifferenceError as error:
             error.steps.append(step)
             raise
+
+
+def _is_plain_copy(value: Any, copy: Any, depth: int) -> bool:
+    """A quick test for the usual types. It passes nothing that `Comparison` would refuse."""
+    value_type = type(value)
+    if value_type is not type(copy) or depth == 0:
+        return False
+    if value_type is datetime:
+        return type(value.tzinfo) in _FIXED_ZONE_TYPES and value == copy and value.utcoffset() == copy.utcoffset()
+    if value_type is not list and value_type is not dict:
+        if value_type in _EXACT_TYPES or value is copy:
+            return bool(value == copy)
+        # isinstance is slow for a model's metaclass.
+        if (
+            BaseModel not in value_type.__mro__
+            or value.__pydantic_private__ is not None
+            or value.__pydantic_extra__ is not None
+        ):
+            return False
+        value, copy = value.__dict__, copy.__dict__
+    elif value_type is dict and not all(type(it) is str for it in value):
+        return False
+    if value_type is not list:
+        if list(value) != list(copy):
+            return False
+        value, copy = value.values(), copy.values()
+    if len(value) != len(copy):
+        return False
+    for item, item_copy in zip(value, copy, strict=False):
+        item_type = type(item)
+        if item_type in _EXACT_TYPES:
+            if item_type is not type(item_copy) or item != item_copy:
+                return False
+        elif not _is_plain_copy(item, item_copy, depth - 1):
+            return False
+    return True
 
 
 def _is_untyped_copy(value: object, copy: object) -> bool:

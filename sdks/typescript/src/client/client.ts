@@ -149,13 +149,24 @@ export class SuretyClient {
     return { events, nextOffset: page.next_offset, endOffset: page.end_offset };
   }
 
-  /** Yields the events up to the stream's present end. */
+  /** Yields the events up to the stream's present end. It throws with status 409 if a restore removes some meanwhile. */
   async *listEvents(stream: string, options: { from?: number } = {}): AsyncGenerator<Event, void> {
     rejectUnknownProperties(options, ['from'], 'options');
+    const identifyLastEvent = ({ events }: Page) =>
+      events.slice(-1).map(({ id, time }) => `${time.getTime()}/${id}`)[0];
     let page = await this.read(stream, { ...options, limit: 10_000 });
     const { endOffset } = page;
-    for (; page.nextOffset < endOffset; page = await this.read(stream, { from: page.nextOffset, limit: 10_000 })) {
+    while (page.nextOffset < endOffset) {
+      const { nextOffset } = page;
+      const lastEvent = identifyLastEvent(page);
       yield* page.events;
+      page = await this.read(stream, { from: nextOffset, limit: 10_000 });
+      // A restore reuses offsets, so the page continues the last one only if that still ends as it did.
+      const storedEvent = lastEvent && identifyLastEvent(await this.read(stream, { from: nextOffset - 1, limit: 1 }));
+      if (page.endOffset < endOffset || storedEvent !== lastEvent) {
+        const message = `a restore or forced recovery has removed records of stream "${stream}"`;
+        throw new SuretyError(message, { status: 409, mayHaveTakenEffect: false });
+      }
     }
     yield* page.events;
   }

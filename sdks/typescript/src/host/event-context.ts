@@ -68,9 +68,9 @@ export class EventContext extends StateTransaction implements ProcessorContext {
       target: requireName(obligation.target, 'target'),
       payloadJson: encodeJson(obligation.payload, 'payload'),
       operation: requireOptionalName(obligation.operation, 'operation'),
-      account: requireName(obligation.account ?? '', 'account'),
-      supersedeKey: requireName(obligation.supersedeKey ?? '', 'supersedeKey'),
-      tag: requireName(obligation.tag ?? '', 'tag'),
+      account: requireOptionalName(obligation.account === null ? '' : obligation.account, 'account'),
+      supersedeKey: requireOptionalName(obligation.supersedeKey, 'supersedeKey'),
+      tag: requireOptionalName(obligation.tag, 'tag'),
       ttlMs: ttlMs === undefined || neverExpires ? null : roundTtl(ttlMs),
       neverExpires,
       notBeforeMs: notBefore === undefined ? 0 : requireDate(notBefore, 'notBefore'),
@@ -138,6 +138,7 @@ function encodeJson(value: unknown, path: string): Buffer {
   return Buffer.from(formatJson(value, path));
 }
 
+/** The protocol reads an empty text as an absent one, which for an account selects the provider's own token. */
 function requireOptionalName(name: string | undefined, path: string): string {
   if (name === '') throw new TypeError(`${path}: must not be empty`);
   return requireName(name ?? '', path);

@@ -13,6 +13,7 @@ import {
   type StateCache,
   type StateEntry,
 } from './host-state.ts';
+import { LoopContention } from './loop-contention.ts';
 import { StateMigration, type StateTransaction } from './state-transaction.ts';
 
 export const FEATURE_VERSION = 3;
@@ -49,6 +50,7 @@ interface EventCall {
   delivery: surety.Delivery;
   index: number;
   observer: CallObserver | undefined;
+  /** On a clock that stops while the handlers wait for the event loop. */
   deadlineMs: number;
 }
 
@@ -58,6 +60,7 @@ class EventTimeoutError extends Error {
 
 /** Runs deliveries. The caller runs at most one at a time for each host. */
 export class HostRunner {
+  readonly contention = new LoopContention();
   readonly #processors = new Map<string, Processor>();
   readonly #cache: StateCache;
   readonly #eventTimeoutMs: number;
@@ -112,7 +115,12 @@ export class HostRunner {
       if (this.#abandonedCalls.size > 0) this.#limitAbandonedCalls(delivery);
       for (let nowMs = startMs; index < delivery.events.length; nowMs = performance.now()) {
         if (itemCount >= MAX_OUTPUT_COUNT || nowMs - startMs >= MAX_RUN_TIME_MS) break;
-        const call = { delivery, index, observer, deadlineMs: nowMs + this.#eventTimeoutMs };
+        const call = {
+          delivery,
+          index,
+          observer,
+          deadlineMs: nowMs + this.#eventTimeoutMs - this.contention.getWaitMs(nowMs),
+        };
         const needsMigration = index === 0 && delivery.migrateFromStateVersion !== null;
         const event = await (needsMigration ? this.#migrateAndProcess(call, state) : this.#processEvent(call, state));
         byteCount += measureResult(event);
@@ -177,13 +185,27 @@ export class HostRunner {
 
   #awaitHandler(call: EventCall, context: StateTransaction, pending: Promise<unknown>): Promise<void> {
     return new Promise((resolve, reject) => {
-      // Node.js keeps a list of timers for each duration, so all but a migration's event share one.
-      const remainingMs = Math.ceil((call.deadlineMs - performance.now()) / 100) * 100;
-      const timer = setTimeout(() => reject(this.#abandonCall(call, context, pending)), Math.max(1, remainingMs));
+      const { contention } = this;
+      let timer: NodeJS.Timeout;
+      let isPending = true;
       const endCall = () => {
+        if (isPending) contention.handlerCount--;
+        isPending = false;
         clearTimeout(timer);
         context.close();
       };
+      const getRemainingMs = (nowMs = performance.now()) => call.deadlineMs - nowMs + contention.getWaitMs(nowMs);
+      const startTimer = () => {
+        // Node.js keeps a list of timers for each duration, so all but a migration's event share one.
+        timer = setTimeout(checkTimeout, Math.max(1, Math.ceil(getRemainingMs() / 100) * 100));
+      };
+      const checkTimeout = () => {
+        if (getRemainingMs() > 10) return startTimer();
+        endCall();
+        reject(this.#abandonCall(call, context, pending));
+      };
+      contention.handlerCount++;
+      startTimer();
       pending.then(endCall, endCall);
       pending.then(() => resolve(), reject);
     });

@@ -2,7 +2,6 @@ import { AssertionError } from 'node:assert';
 import { type ChildProcessByStdio, spawn } from 'node:child_process';
 import type { Socket } from 'node:net';
 import { join } from 'node:path';
-import { createInterface } from 'node:readline';
 import type { Readable, Writable } from 'node:stream';
 import { surety } from '../../generated/protocol.js';
 import type { HostRunner } from '../host/host-runner.ts';
@@ -12,6 +11,17 @@ interface ServerMessage {
   error?: string;
   failure?: string;
   delivery?: string;
+}
+
+/** `readline` also ends a line at U+2028 and U+2029, which JSON has unescaped. */
+export async function* readLines(input: Readable): AsyncGenerator<string, void> {
+  let partialLine = '';
+  for await (const chunk of input.setEncoding('utf8')) {
+    const lines = (chunk as string).split('\n');
+    lines[0] = partialLine + lines[0];
+    partialLine = lines.pop() as string;
+    yield* lines;
+  }
 }
 
 /** The process `surety test-kit`, which holds every kit of this process and serves one request at a time. */
@@ -33,7 +43,7 @@ export class KitServer {
     const program = home ? join(home, 'bin', 'surety') : 'surety';
     this.#process = spawn(program, ['test-kit'], { stdio: 'pipe' });
     this.#process.stdin.on('error', () => {}); // The end of the output reports it.
-    this.#lines = createInterface(this.#process.stdout)[Symbol.asyncIterator]();
+    this.#lines = readLines(this.#process.stdout);
     let log = '';
     this.#process.stderr.on('data', (chunk) => {
       log = (log + chunk).slice(-4000);

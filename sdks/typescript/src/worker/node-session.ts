@@ -10,6 +10,9 @@ const FULL_MESSAGE_BYTES = 1 << 20;
 /** The tags of `NodeMessage.deliveries` and `WorkerMessage.results`, whose elements this thread passes on as bytes. */
 const DELIVERY_TAG = (3 << 3) | 2;
 const RESULT_TAG = (2 << 3) | 2;
+/** Those of `Delivery.events` and `Delivery.state`. */
+const CONTENT_TAGS = [(6 << 3) | 2, (8 << 3) | 2];
+const LARGE_DELIVERY_BYTES = 4 << 10;
 
 /** `encodedDeliveries` has the bytes of each element of `message.deliveries`. */
 export type MessageHandler = (message: surety.NodeMessage, encodedDeliveries: Uint8Array[]) => void;
@@ -99,7 +102,7 @@ export class NodeSession implements ResultSink {
 
   #decodeChunk(reader: FrameReader, chunk: Buffer): [surety.NodeMessage, Uint8Array[]][] {
     try {
-      return reader.addChunk(chunk).map((bytes) => [surety.NodeMessage.decode(bytes), listDeliveries(bytes)]);
+      return reader.addChunk(chunk).map(decodeMessage);
     } catch (error) {
       this.#socket.destroy(error as Error);
       return [];
@@ -128,12 +131,31 @@ export class NodeSession implements ResultSink {
   }
 }
 
-function listDeliveries(message: Buffer): Uint8Array[] {
-  const deliveries: Uint8Array[] = [];
+/** Skips the events and the state of a large delivery, since decoding them would delay the heartbeats. */
+export function decodeMessage(bytes: Uint8Array): [surety.NodeMessage, Uint8Array[]] {
+  const [deliveries, otherFields] = splitFields(bytes, [DELIVERY_TAG]);
+  const message = surety.NodeMessage.decode(otherFields);
+  message.deliveries = deliveries.map((delivery) =>
+    surety.Delivery.decode(
+      delivery.length < LARGE_DELIVERY_BYTES ? delivery : splitFields(delivery, CONTENT_TAGS, false)[1],
+    ),
+  );
+  return [message, deliveries];
+}
+
+/** Returns the values of the length-delimited fields with `tags`, if it `keepsValues`, and a message of the others. */
+function splitFields(message: Uint8Array, tags: number[], keepsValues = true): [Uint8Array[], Buffer] {
+  const values: Uint8Array[] = [];
+  const otherFields: Uint8Array[] = [];
   for (const reader = protobuf.Reader.create(message); reader.pos < reader.len;) {
+    const start = reader.pos;
     const tag = reader.uint32();
-    if (tag === DELIVERY_TAG) deliveries.push(reader.bytes());
-    else reader.skipType(tag & 7);
+    if (keepsValues && tags.includes(tag)) {
+      values.push(reader.bytes());
+      continue;
+    }
+    reader.skipType(tag & 7);
+    if (!tags.includes(tag)) otherFields.push(message.subarray(start, reader.pos));
   }
-  return deliveries;
+  return [values, Buffer.concat(otherFields)];
 }

@@ -21,6 +21,7 @@ import {
 } from './channel.ts';
 import { writeFinalLog } from './log.ts';
 import { parseWorkerOptions, USAGE, type WorkerOptions } from './options.ts';
+import { ResumptionMonitor } from './resumption-monitor.ts';
 
 const PROPERTIES = [
   ...CONNECTION_PROPERTIES,
@@ -33,6 +34,8 @@ const PROPERTIES = [
 const MAX_EVENT_TIMEOUT_MS = 24 * 3_600_000;
 /** How long one iteration of the event loop starts deliveries. */
 const MAX_START_TIME_MS = 5;
+/** And how many it starts, since `ResumptionMonitor` follows none that precede its first tick with pending handlers. */
+const MAX_START_COUNT = 32;
 
 export interface Worker {
   /** Resolves when a node has accepted the worker. Rejects if the worker finishes first. */
@@ -85,6 +88,7 @@ class MainThreadWorker implements Worker {
   readonly ready: Promise<void>;
   readonly finished: Promise<void>;
   readonly #memory = new SharedMemory();
+  readonly #resumptions = new ResumptionMonitor(() => this.#memory.recordProgress(0));
   readonly #runner: HostRunner;
   readonly #thread: Thread;
   readonly #resultTaskIds: number[] = [];
@@ -113,8 +117,11 @@ class MainThreadWorker implements Worker {
     };
     // The application's loaders and preloaded modules, also those of NODE_OPTIONS, are not for this thread.
     this.#thread = new Thread(ioThreadSource, { eval: true, workerData, execArgv: [], env: {} });
+    this.#runner.contention.recordTick(PROGRESS_INTERVAL_MS);
     const timer = setInterval(() => {
       this.#memory.recordProgress(0);
+      this.#runner.contention.recordTick(PROGRESS_INTERVAL_MS);
+      this.#resumptions.recordTick(this.#runner.contention.handlerCount);
       cache.evictStates(idleTimeoutMs);
     }, PROGRESS_INTERVAL_MS);
     let setReady = () => {};
@@ -128,6 +135,7 @@ class MainThreadWorker implements Worker {
       });
     }).finally(async () => {
       clearInterval(timer);
+      this.#resumptions.recordTick(0);
       await this.#thread.terminate();
     });
     this.ready = new Promise((resolve, reject) => {
@@ -155,11 +163,13 @@ class MainThreadWorker implements Worker {
 
   #startDeliveries(): void {
     this.#flushResults();
+    this.#resumptions.recordTick(this.#runner.contention.handlerCount);
     const endMs = performance.now() + MAX_START_TIME_MS;
+    let startCount = 0;
     for (const [taskId, { bytes, arrivalMs }] of this.#offers) {
       this.#offers.delete(taskId);
       if (this.#memory.claimOffer(taskId)) void this.#runDelivery(taskId, bytes, arrivalMs);
-      if (performance.now() >= endMs) break;
+      if (performance.now() >= endMs || ++startCount === MAX_START_COUNT) break;
     }
     if (this.#offers.size > 0) setImmediate(() => this.#startDeliveries());
   }
@@ -168,8 +178,14 @@ class MainThreadWorker implements Worker {
     const queueTimeMs = Math.round(getMonotonicMs() - arrivalMs);
     const result = await this.#runner.runDelivery(surety.Delivery.decode(bytes), {
       // The I/O thread lacks the output of earlier events, so it can fail only a first one.
-      enterCall: (eventIndex) => this.#memory.recordProgress(eventIndex === 0 ? taskId : 0),
-      leaveCall: () => this.#memory.recordProgress(0),
+      enterCall: (eventIndex) => {
+        this.#memory.recordProgress(eventIndex === 0 ? taskId : 0);
+        this.#resumptions.enterCall();
+      },
+      leaveCall: () => {
+        this.#memory.recordProgress(0);
+        this.#resumptions.leaveCall();
+      },
     });
     result.queueTimeMs = queueTimeMs;
     if (this.#results.length === 0) setImmediate(() => this.#flushResults());

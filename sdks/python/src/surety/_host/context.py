@@ -61,8 +61,15 @@ class ProcessorContext(StateTransaction):
             overdue_policy: When it is overdue, in doubt, and absence cannot be proven, `finish` resends it.
         """
         self._require_open()
-        if operation == "":
-            raise ValueError("operation: must not be empty")
+        # The protocol reads an empty text as an absent one.
+        for name, text in (
+            ("operation", operation),
+            ("account", account),
+            ("supersede_key", supersede_key),
+            ("tag", tag),
+        ):
+            if text == "":
+                raise ValueError(f"{name}: must not be empty")
         policy = None
         if overdue_policy is not None:
             policy = f"OVERDUE_POLICY_{require_choice(overdue_policy, 'overdue_policy', ('finish', 'wait')).upper()}"

@@ -10,6 +10,7 @@ from typing import Any
 
 from surety._event import convert_event
 from surety._host.context import KeptOutput, MigrationContext, ProcessorContext
+from surety._host.loop_contention import LoopContention
 from surety._host.state_cache import MAX_UNCACHED_STATE_BYTES, HostState, StateCache, apply_changes
 from surety._host.transaction import StateTransaction
 from surety._processor import Processor
@@ -18,6 +19,7 @@ from surety._protocol import FEATURE_VERSION, DeliveredEvent, Delivery, Delivery
 _MAX_OUTPUT_BYTES = 16 << 20
 _MAX_OUTPUT_COUNT = 10_000
 _MAX_RUN_SECONDS = 0.05
+_MIN_TIMER_SECONDS = 0.01
 _MAX_ERROR_LENGTH = 4096
 # The most that the tags and lengths of a state change take.
 _CHANGE_OVERHEAD_BYTES = 16
@@ -45,6 +47,7 @@ class HostRunner:
         # These two let another thread find the delivery that blocks the event loop.
         self.runs: dict[asyncio.Task[Any] | None, DeliveryRun] = {}
         self.progress_count = 0
+        self.contention = LoopContention()
 
     def create_hello(self, get_build_hash: Callable[[Processor], bytes]) -> WorkerHello:
         """`get_build_hash` returns at least 8 bytes that identify a processor's code."""
@@ -108,19 +111,20 @@ class DeliveryRun:
         self._processed_count = 0
         self._byte_count = 0
         self._item_count = 0
+        self._timer: asyncio.TimerHandle
 
     async def process_events(self) -> None:
-        runner, loop, task = self._runner, asyncio.get_running_loop(), asyncio.current_task()
+        runner, task = self._runner, asyncio.current_task()
         end_time = time.monotonic() + _MAX_RUN_SECONDS
         error: BaseException | None = None
         try:
             for delivered in self.delivery.events:
                 runner.progress_count += 1
-                timer = loop.call_later(runner.event_timeout_seconds, self._abandon_event, task)
+                self._start_timer(runner.event_timeout_seconds, task)
                 try:
                     has_room = await self._process_event(delivered)
                 finally:
-                    timer.cancel()
+                    self._timer.cancel()
                 if not has_room or time.monotonic() >= end_time:
                     break
         except (KeyboardInterrupt, GeneratorExit):
@@ -187,6 +191,20 @@ class DeliveryRun:
         self._item_count += item_count
         self._processed_count += 1
         return self._item_count < _MAX_OUTPUT_COUNT
+
+    def _start_timer(self, seconds: float, task: asyncio.Task[None] | None) -> None:
+        start = (time.monotonic(), self._runner.contention.get_wait_seconds(len(self._runner.runs)))
+        self._timer = asyncio.get_running_loop().call_later(seconds, self._check_timeout, seconds, *start, task)
+
+    def _check_timeout(
+        self, seconds: float, start_time: float, start_wait_seconds: float, task: asyncio.Task[None] | None
+    ) -> None:
+        wait_seconds = self._runner.contention.get_wait_seconds(len(self._runner.runs)) - start_wait_seconds
+        remaining_seconds = seconds - (time.monotonic() - start_time - wait_seconds)
+        if remaining_seconds > _MIN_TIMER_SECONDS:
+            self._start_timer(remaining_seconds, task)
+        else:
+            self._abandon_event(task)
 
     def _abandon_event(self, task: asyncio.Task[None] | None) -> None:
         host = (self._processor.id, self.delivery.stream)

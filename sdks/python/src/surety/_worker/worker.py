@@ -84,6 +84,7 @@ class Worker:
         try:
             while not finished.done():
                 self._runner.progress_count += 1
+                self._runner.contention.record_tick(PROGRESS_SECONDS, len(self._runner.runs))
                 self._runner.cache.evict_states(self._idle_seconds)
                 await asyncio.wait([finished], timeout=PROGRESS_SECONDS)
             finished.result()

@@ -135,15 +135,21 @@ class SuretyClient:
         return Page([convert_record(stream, it) for it in page["records"]], page["next_offset"], page["end_offset"])
 
     async def list_events(self, stream: str, *, from_offset: int | None = None) -> AsyncGenerator[Event, None]:
-        """Yields the events up to the stream's present end."""
+        """Yields the events up to the stream's present end. The status is 409 if a restore removes some meanwhile."""
         page = await self.read(stream, from_offset=from_offset, limit=_PAGE_LIMIT)
         end_offset = page.end_offset
         while True:
+            last_identity = [(it.id, it.time) for it in page.events[-1:]]
             for event in page.events:
                 yield event
-            if page.next_offset >= min(end_offset, page.end_offset):
+            next_offset = page.next_offset
+            if next_offset >= end_offset:
                 return
-            page = await self.read(stream, from_offset=page.next_offset, limit=_PAGE_LIMIT)
+            page = await self.read(stream, from_offset=next_offset, limit=_PAGE_LIMIT)
+            # A restore reuses offsets, so the page continues the last one only if that still ends as it did.
+            stored = (await self.read(stream, from_offset=next_offset - 1, limit=1)).events if last_identity else []
+            if page.end_offset < end_offset or [(it.id, it.time) for it in stored] != last_identity:
+                raise SuretyError(f'a restore or forced recovery has removed records of stream "{stream}"', 409)
 
     def tail(self, stream: str, *, from_offset: int | None = None) -> AsyncGenerator[Event, None]:
         """Yields each event once and in order as it is committed, until the client is closed.

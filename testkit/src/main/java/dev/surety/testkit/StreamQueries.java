@@ -51,6 +51,11 @@ final class StreamQueries {
             .setTimeoutMs(1);
     WaitResponse response =
         node.sendWait(PartitionRequest.newBuilder().setStream(stream).setWait(request).build());
+    if (response.getOutcomeCount() > response.getSettledOffsetsCount()) {
+      throw new IllegalStateException(
+          "offset %d: has caused %d outcomes, but a wait lists only %d. Call getOutcomes instead"
+              .formatted(offset, response.getOutcomeCount(), response.getSettledOffsetsCount()));
+    }
     return response.getStatus() == WaitStatus.WAIT_STATUS_COMPLETE
         ? Optional.of(Set.copyOf(response.getSettledOffsetsList()))
         : Optional.empty();

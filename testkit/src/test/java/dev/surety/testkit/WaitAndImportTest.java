@@ -1,6 +1,7 @@
 package dev.surety.testkit;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.surety.sdk.Event;
 import dev.surety.sdk.Obligation;
@@ -53,6 +54,27 @@ class WaitAndImportTest {
     assertThat(kit.getOutcomes("kept")).hasSize(1);
     assertThat(kit.getTimers("kept")).isEmpty();
     assertThat(kit.getOutcomes("discarded")).isEmpty();
+  }
+
+  /** Records more obligations than a wait lists. */
+  @ProcessorSpec(id = "payroll", start = StartPosition.EARLIEST)
+  public static final class Payroll implements Processor {
+    @Override
+    public void process(Event event, ProcessorContext context) {
+      for (int index = 0; index < 1001; index++) {
+        context.recordObligation(Obligation.of("payments", "employee-" + index, 1));
+      }
+    }
+  }
+
+  @Test
+  void settledOutcomesAreNeverAbridgedSilently() {
+    ProcessorTestKit payrollKit = ProcessorTestKit.create(Payroll::new);
+    payrollKit.addProvider("payments");
+    long offset = payrollKit.append("s", "first", "payroll.due", 1);
+
+    assertThatThrownBy(() -> payrollKit.findSettledOutcomes("s", offset))
+        .hasMessageContaining("1001 outcomes");
   }
 
   @Test

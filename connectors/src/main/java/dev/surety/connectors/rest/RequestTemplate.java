@@ -32,11 +32,6 @@ record RequestTemplate(String method, Template path, Map<String, Template> heade
       Pattern.compile("(?:[\\w.~!$&'()*+,;=:@/?\\[\\]-]|%\\p{XDigit}{2})*+");
   private static final Pattern HEADER_LITERAL = Pattern.compile("[ -~]*");
 
-  /** A server that normalizes such a segment would route the request to another resource. */
-  private static final Pattern DOT_SEGMENT =
-      Pattern.compile(
-          "(?i)^[^?]*/(\\.|%2e){1,2}(?:[/?;]|%2f|%5c|$)|^[^?]*(?:%2f|%5c)\\.\\.(?:[/?]|%2f|%5c|$)");
-
   /** These characters delimit nothing in a header, and occur in addresses and base64. */
   private static final Map<String, String> HEADER_ESCAPES =
       Map.of("%40", "@", "%3A", ":", "%2F", "/", "%2B", "+", "%3D", "=");
@@ -95,10 +90,6 @@ record RequestTemplate(String method, Template path, Map<String, Template> heade
 
   ProviderRequest createRequest(CallValues values) {
     String target = path.render(name -> encodePathValue(name, values.getValue(name)));
-    if (DOT_SEGMENT.matcher(target).find()) {
-      throw new InvalidObligationException(
-          "path: a value makes a segment \".\" or \"..\", which names another resource");
-    }
     return ProviderRequest.of(method, target);
   }
 
@@ -151,7 +142,7 @@ record RequestTemplate(String method, Template path, Map<String, Template> heade
       throw new IllegalArgumentException("expected one \"/\" at the start. It is appended to url");
     }
     if (!path.literals().stream().allMatch(literal -> PATH_LITERAL.matcher(literal).matches())
-        || DOT_SEGMENT.matcher(text).find()) {
+        || ProviderRequest.hasDotSegment(text)) {
       throw new IllegalArgumentException(
           "expected percent-encoded text, without a fragment or a segment \".\" or \"..\"");
     }

@@ -8,9 +8,15 @@ import java.util.Collections;
 import java.util.Map;
 import java.util.StringJoiner;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 
 /** An HTTP request below the provider's {@code url}. Its mutators return {@code this}. */
 public final class ProviderRequest {
+  /** A server that normalizes such a segment would route the request to another resource. */
+  private static final Pattern DOT_SEGMENT =
+      Pattern.compile(
+          "(?i)^[^?]*/(\\.|%2e){1,2}(?:[/?;]|%2f|%5c|$)|^[^?]*(?:%2f|%5c)\\.\\.(?:[/?]|%2f|%5c|$)");
+
   private final String method;
   private final Map<String, String> headers = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
   private String path;
@@ -22,11 +28,18 @@ public final class ProviderRequest {
       throw new IllegalArgumentException(
           "path: expected an empty string, or \"/\" and percent-encoded segments");
     }
+    if (hasDotSegment(path)) {
+      throw new InvalidObligationException(
+          "path: a value makes a segment \".\" or \"..\", which names another resource");
+    }
     this.method = method;
     this.path = path;
   }
 
-  /** {@code path} is appended to the provider's url. See {@link #encodeComponent}. */
+  /**
+   * {@code path} is appended to the provider's url. See {@link #encodeComponent}. A segment "." or
+   * ".." is an InvalidObligationException.
+   */
   public static ProviderRequest of(String method, String path) {
     return new ProviderRequest(method, path);
   }
@@ -37,6 +50,11 @@ public final class ProviderRequest {
 
   public static ProviderRequest post(String path) {
     return of("POST", path);
+  }
+
+  /** Returns whether {@code path} has a segment "." or "..", also a percent-encoded one. */
+  public static boolean hasDotSegment(String path) {
+    return DOT_SEGMENT.matcher(path).find();
   }
 
   /** Percent-encodes {@code text} for use as one path segment or query value. */

@@ -17,6 +17,10 @@ record Difference(String path, String cause) {
       new Difference(
           "",
           "a null is read back as another value. Store no null, or use @JsonInclude(ALWAYS) and no @JsonSetter(nulls = SKIP) or AS_EMPTY");
+  static final Difference OTHER_ORDER =
+      new Difference(
+          "",
+          "it is read back in insertion order and without a capacity. Use a map in insertion order and an unbounded queue, and reorder or bound them in your code");
   static final Difference NULL_OPTIONAL =
       new Difference("", "a null Optional is read back as an empty one. Use Optional.empty()");
   static final Difference LOST_VALUE =

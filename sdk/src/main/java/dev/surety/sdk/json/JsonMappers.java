@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.Module;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.SerializationFeature;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
@@ -74,6 +75,14 @@ final class JsonMappers {
 
   /** Only Java code reads and writes state, so its JSON can keep more of a Java value. */
   static ObjectMapper createStateMapper() {
+    return createStateMapper(
+        new SimpleModule("set-order").addAbstractTypeMapping(Set.class, LinkedHashSet.class));
+  }
+
+  /**
+   * @param containers chooses the classes of the interfaces Map and Set
+   */
+  static ObjectMapper createStateMapper(Module containers) {
     JsonMapper.Builder builder = createBuilder(createUnlimitedFactory());
     var omitNull = JsonInclude.Value.construct(JsonInclude.Include.NON_NULL, null);
     for (Class<?> type : NULL_WRAPPERS) {
@@ -81,9 +90,7 @@ final class JsonMappers {
     }
     return makeWritesLossless(
         builder
-            .addModule(
-                new SimpleModule("set-order")
-                    .addAbstractTypeMapping(Set.class, LinkedHashSet.class))
+            .addModule(containers)
             .addModule(createPrimitiveCheck(true))
             .addModule(UntypedNumbers.createModule())
             .setDefaultTyping(UntypedNumbers.createTyping()));

@@ -28,6 +28,11 @@ public final class StateCodec {
         }
       };
 
+  /** Few states need this mapper, so it is created on first use. */
+  private static final class MarkReading {
+    static final ObjectMapper MAPPER = JsonMappers.createStateMapper(SortedMarks.createModule());
+  }
+
   private record Binding(ObjectReader reader, ObjectReader strictReader, ObjectWriter writer) {}
 
   private final Type type;
@@ -58,8 +63,10 @@ public final class StateCodec {
     byte[] json = plainCodec == null ? null : plainCodec.tryEncodeValue(value);
     if (json == null) {
       json = DataCodec.writeValue(description, selectWriter(value.getClass()), value);
-      if (!isLossless) {
-        ValueComparison.checkState(description, value, decodeValue(description, json));
+      if (!isLossless
+          && ValueComparison.checkState(description, value, decodeValue(description, json))) {
+        json = SortedMarks.writeValue(selectWriter(value.getClass()), value, SortedMarks::isSorted);
+        var unused = ValueComparison.checkState(description, value, decodeValue(description, json));
       }
     }
     return json;
@@ -70,7 +77,7 @@ public final class StateCodec {
     try {
       return value != null
           ? value
-          : DataCodec.requireValue(description, getBinding().reader.readValue(json), type);
+          : DataCodec.requireValue(description, selectReader(json, false).readValue(json), type);
     } catch (IOException e) {
       throw DataCodec.createMismatch(description, type, e);
     }
@@ -87,7 +94,7 @@ public final class StateCodec {
     try {
       return value != null || shape == StateShape.CUSTOM
           ? value
-          : getBinding().strictReader.readValue(json);
+          : selectReader(json, true).readValue(json);
     } catch (IOException e) {
       return null; // decodeValue reports any error but an unknown field.
     }
@@ -117,6 +124,15 @@ public final class StateCodec {
 
   private @Nullable Object tryDecodePlainValue(byte[] json) {
     return plainCodec == null ? null : plainCodec.tryDecodeValue(json);
+  }
+
+  private ObjectReader selectReader(byte[] json, boolean isStrict) {
+    if (!SortedMarks.containsMark(json)) {
+      return isStrict ? getBinding().strictReader : getBinding().reader;
+    }
+    ObjectReader reader =
+        MarkReading.MAPPER.readerFor(javaType).withAttribute(SortedMarks.class, json);
+    return isStrict ? reader.with(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES) : reader;
   }
 
   private Binding getBinding() {

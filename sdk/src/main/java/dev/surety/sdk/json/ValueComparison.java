@@ -58,12 +58,17 @@ final class ValueComparison {
   /** Whether a map key or an enclosing format decides the JSON, instead of the properties. */
   private boolean isInsideFormat;
 
+  private boolean hasUnsortedCopy;
+
   private ValueComparison(@Nullable Function<Object, @Nullable Object> dataCopier) {
     this.dataCopier = dataCopier;
   }
 
-  static void checkState(String description, Object value, Object copy) {
-    throwDifference(description, new ValueComparison(null).compareValues(value, copy));
+  /** Returns whether a sorted map or set in {@code value} has an unsorted copy. */
+  static boolean checkState(String description, Object value, Object copy) {
+    var comparison = new ValueComparison(null);
+    throwDifference(description, comparison.compareValues(value, copy));
+    return comparison.hasUnsortedCopy;
   }
 
   /** {@code copier} returns null for an object that cannot be read back at all. */
@@ -171,6 +176,10 @@ final class ValueComparison {
   private @Nullable Difference compareContent(Object value, Object copy) {
     if (hasComparator(value) && !hasComparator(copy)) {
       return new Difference("", "it is read back without its comparator");
+    }
+    hasUnsortedCopy |= SortedMarks.isSorted(value) && !SortedMarks.isSorted(copy);
+    if (dataCopier == null && !isInsideFormat && ValueKinds.losesOrderOrBound(value, copy)) {
+      return Difference.OTHER_ORDER;
     }
     if (value instanceof Map<?, ?> map && copy instanceof Map<?, ?> mapCopy) {
       return compareMaps(map, mapCopy, /* writesKeysAsText= */ true);

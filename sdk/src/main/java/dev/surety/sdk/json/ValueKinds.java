@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -23,6 +24,7 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.Spliterator;
 import java.util.UUID;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
@@ -109,6 +111,33 @@ final class ValueKinds {
           default -> null;
         };
     return comparator != null && !comparator.equals(Comparator.naturalOrder());
+  }
+
+  /**
+   * Whether later changes to {@code copy} would give another order or size than to {@code value}.
+   */
+  static boolean losesOrderOrBound(Object value, Object copy) {
+    return switch (value) {
+      case LinkedHashMap<?, ?> map ->
+          (map.getClass() == LinkedHashMap.class || map.getClass() != copy.getClass())
+              && hasAccessOrder(map);
+      case BlockingQueue<?> queue ->
+          queue.remainingCapacity() < Integer.MAX_VALUE - queue.size()
+              && !(copy instanceof BlockingQueue<?> other
+                  && other.remainingCapacity() == queue.remainingCapacity());
+      default -> false;
+    };
+  }
+
+  /** No accessor shows it, but a clone has it too. */
+  @SuppressWarnings("unchecked")
+  private static boolean hasAccessOrder(LinkedHashMap<?, ?> map) {
+    var clone = (Map<Object, Object>) map.clone();
+    clone.clear();
+    clone.put(0, 0);
+    clone.put(1, 1);
+    clone.put(0, 0);
+    return !clone.keySet().stream().findFirst().equals(Optional.of(0));
   }
 
   /** An unmodifiable or synchronized view shows its comparator only in its spliterator. */

@@ -31,6 +31,8 @@ import java.util.ArrayList;
 import java.util.Calendar;
 import java.util.Collections;
 import java.util.Date;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
@@ -40,6 +42,7 @@ import java.util.TimeZone;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -373,9 +376,28 @@ class SilentChangeTest {
         new TypeReference<Map<String, Long>>() {}, Collections.unmodifiableMap(credits));
     assertStateIsRefused(
         new TypeReference<Queue<Long>>() {}, new PriorityQueue<>(List.of(1L, 5L, 3L)));
-    assertThat(StateKey.of("key", new TypeReference<Set<Long>>() {}).encodeValue(new TreeSet<>()))
-        .asString(UTF_8)
-        .isEqualTo("[]");
+    assertStateIsRefused(
+        new TypeReference<Map<String, Long>>() {}, new LinkedHashMap<>(16, 0.75f, true));
+    assertStateIsRefused(new TypeReference<Queue<Long>>() {}, new LinkedBlockingQueue<>(2));
+  }
+
+  @Test
+  void keepsASortedMapOrSetSortedUnderItsInterface() {
+    record Index(Map<String, Set<Long>> sorted, Set<String> names, Map<String, Index> unsorted) {}
+    StateKey<Index> key = StateKey.of("key", Index.class);
+    var sorted = new TreeMap<String, Set<Long>>(Map.of("é", new TreeSet<>(), "f", Set.of(1L)));
+    var inner = new Index(new TreeMap<>(), Set.of("a"), Map.of());
+
+    Index copy =
+        key.decodeValue(
+            key.encodeValue(new Index(sorted, new TreeSet<>(Set.of("a")), Map.of("i", inner))));
+
+    assertThat(copy.sorted).isEqualTo(sorted).isInstanceOf(TreeMap.class);
+    assertThat(copy.sorted.get("é")).isInstanceOf(TreeSet.class);
+    assertThat(copy.sorted.get("f")).isInstanceOf(LinkedHashSet.class);
+    assertThat(copy.names).isInstanceOf(TreeSet.class);
+    assertThat(copy.unsorted).isInstanceOf(LinkedHashMap.class);
+    assertThat(copy.unsorted.get("i").sorted).isInstanceOf(TreeMap.class);
   }
 
   @Test

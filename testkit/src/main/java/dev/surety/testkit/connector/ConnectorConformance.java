@@ -34,6 +34,8 @@ import java.util.stream.Stream;
 public final class ConnectorConformance {
   private static final Set<Kind> EFFECT_OR_DOUBT =
       EnumSet.of(Kind.APPLIED, Kind.PENDING, Kind.INCONCLUSIVE, Kind.UNCONFIRMED, Kind.UNKNOWN);
+  private static final Set<Kind> WITHOUT_FINAL_FAILURE =
+      EnumSet.complementOf(EnumSet.of(Kind.DECLINED, Kind.INVALID, Kind.ABORTED));
 
   private final ConformanceSubject subject;
   private final Contract contract;
@@ -204,13 +206,20 @@ public final class ConnectorConformance {
 
   private void checkConcurrentSends() {
     TrialObligation obligation = createPreparedObligation();
-    ProviderRequest request = obligation.buildSend().request();
+    Exchange send = obligation.buildSend();
     Executor executor = task -> Thread.ofPlatform().daemon().start(task);
     Stream.generate(
-            () -> CompletableFuture.runAsync(() -> obligation.sendRequest(request), executor))
+            () ->
+                CompletableFuture.supplyAsync(
+                    () -> obligation.sendRequest(send.request()), executor))
         .limit(2)
         .toList()
-        .forEach(CompletableFuture::join);
+        .forEach(
+            response ->
+                expectKind(
+                    "one of two concurrent sends",
+                    send.responseReader().apply(response.join()),
+                    WITHOUT_FINAL_FAILURE));
     waitForSettlement();
     expectEffectCount("after two concurrent sends of one key", obligation, 1);
   }

@@ -10,8 +10,12 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
+import dev.surety.sdk.json.SortedMarks;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.Set;
 
 /** State values as trees. A number keeps its spelling, from which its Java class can follow. */
 final class StateTrees {
@@ -38,12 +42,22 @@ final class StateTrees {
     }
   }
 
-  static byte[] encodeTree(JsonNode tree) {
-    try {
-      return MAPPER.writeValueAsBytes(tree);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+  /**
+   * The tree has lost the marks of sorted containers, so it gets them again if it {@code hasMarks}.
+   */
+  static byte[] encodeTree(ValueNode root, boolean hasMarks) {
+    Set<Object> sortedNodes = Collections.newSetFromMap(new IdentityHashMap<>());
+    if (hasMarks) {
+      collectSortedNodes(root, sortedNodes);
     }
+    return SortedMarks.writeValue(MAPPER.writer(), root.json, sortedNodes::contains);
+  }
+
+  private static void collectSortedNodes(ValueNode node, Set<Object> sortedNodes) {
+    if (SortedMarks.isSorted(node.instance)) {
+      sortedNodes.add(node.json);
+    }
+    node.getChildren().forEach(child -> collectSortedNodes(child, sortedNodes));
   }
 
   /** Returns a scalar that stands for {@code tree} in comparisons. */

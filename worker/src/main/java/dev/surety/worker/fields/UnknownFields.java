@@ -7,6 +7,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import dev.surety.protocol.ProcessorDefinition;
 import dev.surety.protocol.StateEntry;
 import dev.surety.sdk.StateKey;
+import dev.surety.sdk.json.SortedMarks;
 import dev.surety.sdk.json.StateCodec;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -136,7 +137,9 @@ public final class UnknownFields {
           readObjects.copyFields(written, createRoot(key, null));
           Location keptField = written.findKeptField();
           if (keptField != null) {
-            merged.put(name, encodeMergedValue(key, written, keptField));
+            byte[] json = requireNonNull(changes.get(name)).getValueJson().toByteArray();
+            boolean hasMarks = SortedMarks.containsMark(json);
+            merged.put(name, encodeMergedValue(key, written, keptField, hasMarks));
           }
         });
     return merged;
@@ -241,8 +244,9 @@ public final class UnknownFields {
     return known;
   }
 
-  private ByteString encodeMergedValue(StateKey<?> key, ValueNode written, Location keptField) {
-    byte[] json = StateTrees.encodeTree(written.json);
+  private ByteString encodeMergedValue(
+      StateKey<?> key, ValueNode written, Location keptField, boolean hasMarks) {
+    byte[] json = StateTrees.encodeTree(written, hasMarks);
     IllegalArgumentException cause = null;
     try {
       if (traceValue(key, key.decodeValue(json)).hasEqualContent(written)) {

@@ -332,6 +332,20 @@ class UnknownFieldsTest {
   }
 
   @Test
+  void keepsAMapSortedWhileItKeepsAField() {
+    storeJson("k", "{'b':" + B + "}");
+
+    assertThat(updateValue(MAP, TreeMap::new)).isEmpty();
+    assertUpdate(
+        MAP,
+        old -> {
+          old.put("a", new Item("a", 1));
+          return old;
+        },
+        "{\t'a':{'id':'a','count':1},'b':" + B + "}");
+  }
+
+  @Test
   void refusesToDropAFurtherElementOfAnArrayShapedClass() {
     @JsonFormat(shape = JsonFormat.Shape.ARRAY)
     record Point(int x, int y) {}
