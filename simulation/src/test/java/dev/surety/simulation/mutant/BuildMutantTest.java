@@ -122,7 +122,7 @@ class BuildMutantTest extends MutantTest {
         new Mutant(
             "UNNAMED_SKIP_DECIDES_ABOUT_A_REBUILD",
             "core.checkpoint.FailureDecisions",
-            "event.getFailureId() == 0",
+            "event.getFailureId() == 0 && Failures.decidesRebuild(reason)",
             "false",
             Detector.runTest("core.MixedCodeTest#skipOfAFailedEventDoesNotDecideOnARebuild")),
         new Mutant(

@@ -48,8 +48,8 @@ class DeployMutantTest extends MutantTest {
         new Mutant(
             "ABSENT_CODE_PASSES_EVENTS",
             "core.state.HeadUpdater",
-            "isInInheritedAbsence(stored, deployment)",
-            "false",
+            "handoverOffset = isInInheritedAbsence(stored, deployment)",
+            "handoverOffset = false",
             Detector.simulate("event is lost")),
         new Mutant(
             "NEW_CODE_GETS_PASSED_EVENTS",

@@ -7,7 +7,21 @@ class RerunMutantTest extends MutantTest {
   List<Mutant> listMutants() {
     Detector simulation =
         Detector.runTest("simulation.RerunSimulationTest#neverDuplicatesAnEffect");
+    Detector invoicing =
+        Detector.runTest("simulation.RerunSimulationTest#chargesNoOrderTwiceThroughAState");
     return List.of(
+        new Mutant(
+            "RERUN_IGNORES_LATER_OUTPUTS",
+            "core.rerun.LaterOutputs",
+            "getSourceEnd(processorId) > causeOffset",
+            "false",
+            invoicing),
+        new Mutant(
+            "RERUN_IGNORES_THE_STATE_OF_A_RECEIVER",
+            "core.rerun.OutcomeReceivers",
+            "hasState || hasOutputFrom.test(receiver, offset)",
+            "false",
+            invoicing),
         new Mutant(
             "RESUBMIT_IGNORES_A_RESTORE",
             "core.rerun.ResubmitRules",
