@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.surety.core.state.OutcomeLog;
 import dev.surety.core.state.Table;
 import dev.surety.protocol.Cause;
+import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.ObligationView;
 import dev.surety.protocol.PartitionRequest;
 import dev.surety.protocol.PartitionResponse;
@@ -92,6 +93,23 @@ class TrimmedFeedTest extends RetentionTestBase {
   }
 
   @Test
+  void readerThatStartedBeforeARuleOfFeatureVersion3GetsAnErrorAfterTheUpgrade() {
+    fixture.configure(next -> next.setFeatureVersion(FeatureVersions.THIRD).clearRetentionRules());
+    fixture.clearStore();
+    fixture.restart();
+    settleObligations("log-", OutcomeLog.CHUNK_SIZE);
+    passRetention();
+    long firstPageMs = fixture.getWallMs();
+    fixture.advanceTime(Duration.ofSeconds(1));
+    trimHistory();
+    setRules();
+
+    fixture.configure(next -> next.setFeatureVersion(FeatureVersions.FOURTH));
+
+    assertTrimmed(createRequest().setStartedAtMs(firstPageMs));
+  }
+
+  @Test
   void deletedChunksOutlastAChangeOfTheRules() {
     settleObligations("log-a", OutcomeLog.CHUNK_SIZE);
     passRetention();
@@ -107,6 +125,7 @@ class TrimmedFeedTest extends RetentionTestBase {
     for (String prefix : List.of("log-", "log-a", "log-a1", "other-")) {
       assertTrimmed(createRequest().setSinceMs(1).setStreamPrefix(prefix));
     }
+    assertThat(listStreams(createRequest().setSinceMs(1).setStreamPrefix("kept"))).isEmpty();
   }
 
   @Test

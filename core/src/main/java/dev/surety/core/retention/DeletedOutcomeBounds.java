@@ -15,6 +15,9 @@ import java.util.TreeMap;
  * the retention rules divide the streams, and each part has one bound.
  */
 public final class DeletedOutcomeBounds {
+  /** Above this count, the bounds of removed rules are merged into the others. */
+  private static final int MAX_BOUND_COUNT = 512;
+
   private DeletedOutcomeBounds() {}
 
   /** Returns the latest time of a deleted outcome that {@code request} may have missed. */
@@ -44,7 +47,10 @@ public final class DeletedOutcomeBounds {
       PartitionState state, RetentionState.Builder next, OutcomeChunkOrBuilder chunk) {
     List<DeletedOutcomes> old = next.getDeletedOutcomesList();
     var bounds = new TreeMap<String, DeletedOutcomes>();
-    // A new prefix inherits the bound that had its streams, and a removed one passes its own on.
+    if (old.size() < MAX_BOUND_COUNT) {
+      old.forEach(bound -> bounds.put(bound.getPrefix(), bound));
+    }
+    // A new prefix inherits the bound that had its streams, and a dropped one passes its own on.
     bounds.put("", selectBound(old, ""));
     state
         .getConfiguration()

@@ -40,11 +40,18 @@ public final class TrimApplier {
       PartitionState state, ClusterConfiguration next, long nowMs) {
     boolean hasChanged =
         !next.getRetentionRulesList().equals(state.getConfiguration().getRetentionRulesList());
-    // Rules from an earlier feature version have no date, and may be newer than a feed's cursor.
-    boolean isUndated =
-        next.getRetentionRulesCount() > 0 && state.getRetention().getRulesChangedAtMs() == 0;
+    // What an earlier feature version has trimmed is undated, and may be newer than a feed's cursor.
+    RetentionState old = state.getRetention();
+    boolean isUndated = old.getRulesVersion() > 0 && old.getRulesChangedAtMs() == 0;
     if ((hasChanged || isUndated) && state.isApplying(Rule.DELETED_OUTCOME_BOUNDS)) {
-      TrimSchedule.changeState(state, retention -> retention.setRulesChangedAtMs(nowMs));
+      TrimSchedule.changeState(
+          state,
+          retention -> {
+            retention.setRulesChangedAtMs(nowMs);
+            if (isUndated && old.getOutcomeExpiryMs() > 0) {
+              retention.setOutcomeExpiryMs(Math.max(old.getOutcomeExpiryMs(), nowMs));
+            }
+          });
     }
     if (hasChanged) {
       TrimSchedule.changeState(
