@@ -45,6 +45,19 @@ test("the outcomes start with the remaining ones if some of today's are trimmed"
     assert.equal(await page.locator('main').getByRole('alert').innerText(), 'gone');
   }));
 
+test("a later page of today's outcomes also continues after a trim", () =>
+  usePage(async (page) => {
+    await page.route(/\/v1\/outcomes\?/, (route) => {
+      const query = new URL(route.request().url()).searchParams;
+      return query.get('cursor')
+        ? route.fulfill({ status: 410, body: '{"detail":"gone"}' })
+        : route.fulfill({ json: { outcomes: [], cursor: 'next', caught_up: !query.get('since') } });
+    });
+    await openPage(page, 'outcomes');
+    await page.getByRole('link', { name: 'Next page' }).click();
+    await page.getByText('None.', { exact: true }).waitFor({ timeout: 30_000 });
+  }));
+
 test("an operator's denial is not shown as a cancellation", async () => {
   const event = {
     type: 'surety.obligation.settled',

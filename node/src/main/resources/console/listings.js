@@ -65,11 +65,12 @@ export async function renderOutcomes(parameters) {
     ...selectParameters(parameters, ['outcome', 'reason', 'provider', 'processor', 'prefix']),
     since: parameters.get('since') ?? new Date().toISOString().slice(0, 10),
   };
-  let results = renderOutcomePage(filter, parameters.get('page') ?? '');
+  const isAutomatic = !parameters.has('since') || parameters.has('automatic');
+  let results = renderOutcomePage(filter, parameters.get('page') ?? '', isAutomatic);
   // The default start is the console's own, so a trim after it is no error of the user.
-  if ((await results.then(() => false, isGone)) && !parameters.has('since')) {
+  if ((await results.then(() => false, isGone)) && isAutomatic) {
     filter.since = '';
-    results = renderOutcomePage(filter, '');
+    results = renderOutcomePage(filter, '', false);
   }
   return renderListing('Outcomes', createFilterForm('outcomes', {}, filter), () => results);
 }
@@ -126,8 +127,9 @@ async function renderAccountPage(provider, filter, pageToken) {
 /**
  * @param {Record<string, string>} filter
  * @param {string} cursor
+ * @param {boolean} isAutomatic whether the console has chosen `since`
  */
-async function renderOutcomePage(filter, cursor) {
+async function renderOutcomePage(filter, cursor, isAutomatic) {
   const path = createPath(['outcomes'], { ...filter, limit: PAGE_SIZE, cursor });
   const page = /** @type {OutcomePage} */ (await getExactJson(path));
   if (page.outcomes.length === 0) {
@@ -146,7 +148,7 @@ async function renderOutcomePage(filter, cursor) {
     [...OBLIGATION_HEADINGS, 'Settled', 'Message'],
     rows,
     'outcomes',
-    filter,
+    isAutomatic ? { ...filter, automatic: 'true' } : filter,
     page.caught_up ? null : page.cursor,
   );
 }

@@ -19,7 +19,6 @@ import dev.surety.protocol.EvidenceKind;
 import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.ListObligationsRequest;
 import dev.surety.protocol.ObligationFilter;
-import dev.surety.protocol.ObligationView;
 import dev.surety.protocol.OperatorAction;
 import dev.surety.protocol.OperatorRequest;
 import dev.surety.protocol.Outcome;
@@ -957,16 +956,5 @@ class RestoreDecisionTest extends RestoreTestBase {
             .setCause(Cause.CAUSE_OUTCOME_UNKNOWN)
             .build());
     fixture.provider = this::answerCall;
-  }
-
-  private List<Long> listOffsets(ObligationFilter filter) {
-    var request = ListObligationsRequest.newBuilder().setFilter(filter).setLimit(100);
-    return fixture
-        .send(PartitionRequest.newBuilder().setListObligations(request))
-        .getObligations()
-        .getObligationsList()
-        .stream()
-        .map(ObligationView::getOffset)
-        .toList();
   }
 }

@@ -12,10 +12,13 @@ import dev.surety.protocol.CallKind;
 import dev.surety.protocol.Cause;
 import dev.surety.protocol.Contract;
 import dev.surety.protocol.EvidenceKind;
+import dev.surety.protocol.ListObligationsRequest;
+import dev.surety.protocol.ObligationFilter;
 import dev.surety.protocol.ObligationView;
 import dev.surety.protocol.OperatorRequest;
 import dev.surety.protocol.Outcome;
 import dev.surety.protocol.OutcomeKind;
+import dev.surety.protocol.PartitionRequest;
 import dev.surety.protocol.PartitionResponse;
 import dev.surety.protocol.ProviderCounts;
 import dev.surety.protocol.ResolveDoubt;
@@ -132,6 +135,17 @@ abstract class RestoreTestBase extends OperatorTestBase {
 
   ObligationView getObligation(long offset) {
     return fixture.getObligation(STREAM, offset);
+  }
+
+  List<Long> listOffsets(ObligationFilter filter) {
+    var request = ListObligationsRequest.newBuilder().setFilter(filter).setLimit(100);
+    return fixture
+        .send(PartitionRequest.newBuilder().setListObligations(request))
+        .getObligations()
+        .getObligationsList()
+        .stream()
+        .map(ObligationView::getOffset)
+        .toList();
   }
 
   ProviderCounts getCounts() {

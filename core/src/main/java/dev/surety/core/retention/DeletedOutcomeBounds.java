@@ -4,6 +4,7 @@ import dev.surety.core.state.PartitionState;
 import dev.surety.protocol.DeletedOutcomes;
 import dev.surety.protocol.OutcomeChunkOrBuilder;
 import dev.surety.protocol.ReadOutcomesRequest;
+import dev.surety.protocol.RetentionRule;
 import dev.surety.protocol.RetentionState;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,27 +44,24 @@ public final class DeletedOutcomeBounds {
         .max();
   }
 
-  static void addChunk(
-      PartitionState state, RetentionState.Builder next, OutcomeChunkOrBuilder chunk) {
+  /** A rule's bound outlasts the rule, since a chunk can be deleted long after its outcomes. */
+  static void addRules(RetentionState.Builder next, List<RetentionRule> rules) {
     List<DeletedOutcomes> old = next.getDeletedOutcomesList();
-    var bounds = new TreeMap<String, DeletedOutcomes>();
-    if (old.size() < MAX_BOUND_COUNT) {
-      old.forEach(bound -> bounds.put(bound.getPrefix(), bound));
-    }
+    TreeMap<String, DeletedOutcomes> bounds =
+        indexBounds(old.size() < MAX_BOUND_COUNT ? old : List.of());
     // A new prefix inherits the bound that had its streams, and a dropped one passes its own on.
-    bounds.put("", selectBound(old, ""));
-    state
-        .getConfiguration()
-        .getRetentionRulesList()
-        .forEach(
-            rule ->
-                bounds.put(
-                    rule.getPrefix(),
-                    selectBound(old, rule.getPrefix()).toBuilder()
-                        .setPrefix(rule.getPrefix())
-                        .build()));
+    for (RetentionRule rule : rules) {
+      String prefix = rule.getPrefix();
+      bounds.put(prefix, selectBound(old, prefix).toBuilder().setPrefix(prefix).build());
+    }
     old.forEach(
         bound -> raiseBound(bounds, bound.getPrefix(), bound.getMaxTimeMs(), bound.getExpiryMs()));
+    next.clearDeletedOutcomes().addAllDeletedOutcomes(bounds.values());
+  }
+
+  static void addChunk(
+      PartitionState state, RetentionState.Builder next, OutcomeChunkOrBuilder chunk) {
+    TreeMap<String, DeletedOutcomes> bounds = indexBounds(next.getDeletedOutcomesList());
     for (int index = 0; index < chunk.getStreamsCount(); index++) {
       long expiryMs = OutcomeTrims.getExpiryMs(state, chunk, index);
       if (expiryMs > 0) { // An erased stream has no trim, and the feed omits it.
@@ -72,6 +70,12 @@ public final class DeletedOutcomeBounds {
       }
     }
     next.clearDeletedOutcomes().addAllDeletedOutcomes(bounds.values());
+  }
+
+  private static TreeMap<String, DeletedOutcomes> indexBounds(List<DeletedOutcomes> bounds) {
+    var boundsByPrefix = new TreeMap<String, DeletedOutcomes>();
+    bounds.forEach(bound -> boundsByPrefix.put(bound.getPrefix(), bound));
+    return boundsByPrefix;
   }
 
   private static void raiseBound(

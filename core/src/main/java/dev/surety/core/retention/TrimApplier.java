@@ -40,7 +40,8 @@ public final class TrimApplier {
       PartitionState state, ClusterConfiguration next, long nowMs) {
     boolean hasChanged =
         !next.getRetentionRulesList().equals(state.getConfiguration().getRetentionRulesList());
-    // What an earlier feature version has trimmed is undated, and may be newer than a feed's cursor.
+    // What an earlier feature version has trimmed is undated, and may be newer than a feed's
+    // cursor.
     RetentionState old = state.getRetention();
     boolean isUndated = old.getRulesVersion() > 0 && old.getRulesChangedAtMs() == 0;
     if ((hasChanged || isUndated) && state.isApplying(Rule.DELETED_OUTCOME_BOUNDS)) {
@@ -48,6 +49,7 @@ public final class TrimApplier {
           state,
           retention -> {
             retention.setRulesChangedAtMs(nowMs);
+            DeletedOutcomeBounds.addRules(retention, next.getRetentionRulesList());
             if (isUndated && old.getOutcomeExpiryMs() > 0) {
               retention.setOutcomeExpiryMs(Math.max(old.getOutcomeExpiryMs(), nowMs));
             }

@@ -18,6 +18,7 @@ import java.util.Objects;
 /** Creates a sandbox, bills it, and deletes it when it is closed or its lifetime is over. */
 @ProcessorSpec(
     id = SandboxProcessor.ID,
+    version = 2,
     start = StartPosition.EARLIEST,
     eventTypes = {"sandbox.opened", "sandbox.closed", Outcome.EVENT_TYPE, Finding.EVENT_TYPE},
     timerNames = "teardown/*")
@@ -99,9 +100,12 @@ public final class SandboxProcessor implements Processor {
 
   private static void handleOutcome(Outcome outcome, Event event, ProcessorContext context) {
     String name = outcome.obligation().target();
-    Sandbox sandbox = context.get(SANDBOX.forId(name)).orElseThrow();
-    Request request = sandbox.request();
+    Sandbox sandbox = context.get(SANDBOX.forId(name)).orElse(null);
     boolean isCreation = outcome.obligation().operation().equals("create");
+    if (sandbox == null || (isCreation && !sandbox.id().isEmpty())) {
+      return; // The finding concerns a sandbox that version 1 has reported as failed.
+    }
+    Request request = sandbox.request();
     if (isCreation && outcome instanceof Outcome.Fulfilled created) {
       context.emitEvent("usage.metered", new Usage(request.organization(), PRICE_CENTS));
       String id = created.result().required("id").asText();
