@@ -19,10 +19,12 @@ from pydantic import (
     PlainSerializer,
     RootModel,
     SecretStr,
+    SerializeAsAny,
     computed_field,
     create_model,
     field_serializer,
     model_serializer,
+    model_validator,
 )
 from pydantic.alias_generators import to_camel
 from typing_extensions import TypedDict
@@ -328,3 +330,41 @@ def test_bytes_are_read_in_the_encoding_that_their_model_declares(encoding, expe
     assert decode_value(wallet_type, '{"address":"YWJj"}').address == expected
     with pytest.raises(ValueError, match="val_json_bytes"):
         decode_value(create_model("Wallet", address=bytes), '{"address":"YWJj"}')
+
+
+def test_a_payload_that_lacks_a_field_is_refused():
+    payload = wrap_value(Charge, DiscountedCharge(cents=2, discount_cents=1))
+    with pytest.raises(ValueError, match="discount_cents: is not written"):
+        ProcessorContext({}, [], 0, "all").record_obligation(provider="p", target="t", payload=payload)
+
+
+class Quote(BaseModel):
+    note: str | None = Field(None, exclude_if=lambda it: it is None)
+    prices: dict[Annotated[int, PlainSerializer(hex, when_used="json")], Decimal]
+    price: Decimal
+
+    @computed_field
+    def total(self) -> Decimal:
+        return 3 * self.price
+
+
+class Webhook(BaseModel):
+    charge: SerializeAsAny[Charge]
+
+    @model_validator(mode="before")
+    @classmethod
+    def convert_webhook(cls, webhook):
+        return {"charge": webhook["object"]}
+
+
+@pytest.mark.parametrize(
+    ("data", "expected"),
+    [
+        (Quote(prices={1: Decimal("1.5")}, price=Decimal("1.5")), '{"prices":{"0x1":1.5},"price":1.5,"total":4.5}'),
+        (Webhook(object=Charge(cents=1)), '{"charge":{"cents":1}}'),
+        (wrap_value(SerializeAsAny[Charge], Refund(cents=1)), '{"item":{"cents":1}}'),
+        ({1, 2, 10}, "[1,2,10]"),
+    ],
+)
+def test_complete_data_keeps_the_json_of_earlier_releases(data, expected):
+    assert append_data(data).decode() == f'{{"id":"1","type":"type","data":{expected}}}'

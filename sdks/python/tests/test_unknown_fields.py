@@ -5,6 +5,7 @@ from pydantic import AliasChoices, BaseModel, ConfigDict, Field, model_validator
 from typing_extensions import TypedDict
 
 from surety import MigrationContext, StateKey, format_json, parse_json
+from surety._host import value_node
 from surety._host.state_cache import apply_changes
 from surety._host.transaction import StateTransaction
 
@@ -170,3 +171,16 @@ def test_a_typed_dict_has_fields():
     key = StateKey("line", TypedDict("Line", {"sku": str}))
     with pytest.raises(ValueError, match='field "count"'):
         run_handler({"line": FIRST}, lambda it: it.set(key, {"sku": "b"}))
+
+
+def test_a_mutated_object_that_moves_to_another_entity_is_refused():
+    with pytest.raises(ValueError, match=UNDECLARED):
+        update_order(lambda it: Order(number=8, lines=increment_counts(it).items), stable_identity=["[number]"])
+
+
+def test_a_set_in_an_element_is_compared_in_linear_time(monkeypatch):
+    calls, normalize_spelling = [], value_node._normalize_spelling
+    monkeypatch.setattr(value_node, "_normalize_spelling", lambda it: calls.append(it) or normalize_spelling(it))
+    key = StateKey("accounts", list[dict[str, set[str]]])
+    run_handler({"accounts": [{"ids": list(map(str, range(500)))}]}, lambda it: it.get(key))
+    assert len(calls) <= 10 * 500

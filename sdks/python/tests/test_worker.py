@@ -3,12 +3,14 @@
 import asyncio
 import contextlib
 import sys
+import threading
 
 import pytest
 
 from surety import ProcessorContext
 from surety._protocol import NodeMessage, WorkerMessage
 from surety._worker.frames import FrameReader, encode_frame
+from surety._worker.thread_pool import ThreadPool
 
 SCRIPT = """
 import asyncio, contextlib, multiprocessing, time
@@ -115,6 +117,16 @@ async def test_the_threads_of_a_timed_out_event_delay_no_other(tmp_path):
         assert "TimeoutError" in (await run_event(node, "hang")).error
         # On busy cores, an attempt can time out.
         assert "" in [(await run_event(node, "other")).error for _ in range(5)]
+
+
+def test_a_call_that_its_own_caller_cancels_still_counts_against_the_limit_of_threads():
+    is_released, starts = threading.Event(), []
+    pool = ThreadPool(owns_process=False)
+    for _ in range(100):
+        pool.submit(lambda: starts.append(is_released.wait())).cancel()
+    is_released.set()
+    pool.shutdown()
+    assert len(starts) <= 32
 
 
 async def test_an_event_does_not_time_out_while_it_waits_for_others_to_compute(tmp_path):

@@ -1,7 +1,7 @@
 /** Reads parsed JSON with a schema, into a value that shares nothing with another and that has lost no digit. */
 
 import type { z } from 'zod';
-import { isPlainObject } from './json.ts';
+import { formatJson, isPlainObject, parseJson } from './json.ts';
 import { requireValid } from './validation.ts';
 
 const LONG_FRACTION = /:\d\d[.,]\d{3}0*[1-9]/;
@@ -24,7 +24,8 @@ export function decodeJson<T>(
   formatValue?: (value: T) => string,
 ): T {
   const check = new ResultCheck(path, getSharedObjects(schema));
-  const value = check.checkValue(requireValid(schema.safeParse(json), path), json) as T;
+  let value = check.checkValue(requireValid(schema.safeParse(json), path), json) as T;
+  if (check.hasSharedInstance) value = recreateValue(schema, value, path);
   let writtenText: string | undefined;
   for (const text of check.hasOtherDate ? listDateTexts(json, value) : []) {
     const [day] = CALENDAR_DAY.exec(text) ?? [];
@@ -37,6 +38,18 @@ export function decodeJson<T>(
     if (!isExact) throw new TypeError(`${path}: a Date cannot hold "${text}" exactly. Read it with z.string()`);
   }
   return value;
+}
+
+/** Only its codec can copy an instance of a class. */
+function recreateValue<T>(schema: z.ZodType<T>, value: T, path: string): T {
+  try {
+    return schema.parse(parseJson(formatJson(schema.encode(value))));
+  } catch (cause) {
+    throw new TypeError(
+      `${path}: a default has an instance of a class, which every reader would share. Pass a function that creates it, or freeze it`,
+      { cause },
+    );
+  }
 }
 
 /** Returns an empty text for a schema that only reads. */
@@ -93,6 +106,8 @@ function collectDefaults(part: unknown, objects: Set<unknown>, visited: Set<unkn
 class ResultCheck {
   /** Whether a `Date` has come from anything but its own JSON. */
   hasOtherDate = false;
+  /** Whether a shared object could not be copied. */
+  hasSharedInstance = false;
   readonly #path: string;
   readonly #sharedObjects: Set<unknown>;
   readonly #ancestors: object[] = [];
@@ -113,6 +128,9 @@ class ResultCheck {
     // An instance that a codec has made of a scalar, such as a decimal number, has nothing to check.
     const isOfScalar = input !== undefined && typeof input !== 'object';
     const isCollection = Array.isArray(value) || isPlainObject(value) || value instanceof Set || value instanceof Map;
+    const canCopy =
+      isCollection && (Array.isArray(value) || isPlainObject(value) || [Set, Map].includes(value.constructor as never));
+    this.hasSharedInstance ||= isShared && !canCopy && !Object.isFrozen(value);
     if ((isOfScalar && !isCollection) || ArrayBuffer.isView(value) || this.#ancestors.includes(value)) return value;
     this.#ancestors.push(value);
     const result = this.#checkMembers(value, input, isShared);
@@ -161,8 +179,9 @@ function copyMembers(value: object): object {
 /** Adds the scalars and dates in `value` to `leaves`, and its objects to `visited`. */
 function collectLeaves(value: unknown, leaves: Set<unknown>, visited = new Set<unknown>()): Set<unknown> {
   if (typeof value !== 'object' || value === null) return leaves.add(value);
-  if (visited.has(value) || ArrayBuffer.isView(value)) return leaves;
+  if (visited.has(value)) return leaves;
   visited.add(value);
+  if (ArrayBuffer.isView(value)) return leaves;
   if (value instanceof Date) return leaves.add(value);
   for (const item of value instanceof Map || value instanceof Set ? value : Object.values(value)) {
     collectLeaves(item, leaves, visited);

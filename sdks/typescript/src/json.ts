@@ -4,6 +4,7 @@ const NUMBER = /^(-?)(0|[1-9]\d*)(?:\.(\d+))?(?:[eE]([+-]?\d+))?$/;
 /** A double holds every number of up to 15 digits, unless its exponent is large. */
 const MAY_BE_INEXACT = /(?:^|[:,[])\s*-?(?:[\d.]{16}|[\d.]+[eE])/;
 const STRING_OR_NUMBER = /"[^"\\]*(?:\\.[^"\\]*)*"|-?\d[\d.eE+-]*/g;
+const PRIVATE_FIELD_USE = /this\.#[\w$]+(?![\w$(])/;
 const MAX_DEPTH = 256;
 
 /** A JSON number that is neither a `bigint` nor a value of a `number`, such as 1234567890123456.78. */
@@ -137,7 +138,7 @@ function formatValue(value: unknown, path: string, depth: number): string {
   if (typeof object?.toJSON === 'function') return formatValue(object.toJSON(), path, depth + 1);
   if (type !== 'Object') throw new TypeError(`${path}: expected a JSON value, actual a value of type ${type}`);
   if (hidesFields(Object.getPrototypeOf(object))) {
-    throw new TypeError(`${path}: its class has private fields and getters, which are not written. Give it a toJSON`);
+    throw new TypeError(`${path}: its class has private fields, which are not written. Give it a toJSON`);
   }
   const members = Object.entries(object)
     .filter(([, member]) => member !== undefined)
@@ -148,10 +149,7 @@ function formatValue(value: unknown, path: string, depth: number): string {
 /** Only the source of a class shows that it has private fields. */
 function hidesFields(prototype: object | null): boolean {
   if (prototype === null || Object.getPrototypeOf(prototype) === null) return false;
-  const hasGetter = Object.values(Object.getOwnPropertyDescriptors(prototype)).some((descriptor) => descriptor.get);
-  return (
-    (hasGetter && String(prototype.constructor).includes('this.#')) || hidesFields(Object.getPrototypeOf(prototype))
-  );
+  return PRIVATE_FIELD_USE.test(String(prototype.constructor)) || hidesFields(Object.getPrototypeOf(prototype));
 }
 
 /** Decodes UTF-8 without copying `bytes` first. */

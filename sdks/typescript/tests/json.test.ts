@@ -119,12 +119,24 @@ test('a date is read only from what it holds exactly', () => {
   assert.deepEqual(defineStateKey('a', Day).decodeValue('2030-01-01'), new Date('2030-01-01'));
 });
 
-test('an instance whose getters show private fields is refused', () => {
+test('an instance with a private field is refused', () => {
   class Money {
     readonly #cents = 5;
-    get cents() {
+    getCents() {
       return this.#cents;
     }
   }
   assert.throws(() => formatJson({ price: new Money() }, 'data'), /data\.price: its class has private fields/);
+});
+
+test('no two results share an instance of a class from a default', () => {
+  class Basket {
+    items: string[] = [];
+  }
+  const Items = z.codec(z.array(z.string()), z.instanceof(Basket), {
+    decode: (items) => Object.assign(new Basket(), { items }),
+    encode: (basket) => basket.items,
+  });
+  const key = defineStateKey('a', z.object({ basket: Items.default(new Basket()) }));
+  for (let count = 0; count < 2; count++) assert.equal(key.decodeValue({}).basket.items.push('item'), 1);
 });

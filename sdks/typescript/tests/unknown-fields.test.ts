@@ -182,3 +182,11 @@ test('the objects in a Map keep their fields', () => {
   const removeFirst = (context: ProcessorState) => context.set(key, new Map([...(context.get(key) ?? [])].slice(1)));
   assert.deepEqual(runHandler({ lines: { a: FIRST, b: SECOND } }, removeFirst), { lines: { b: SECOND } });
 });
+
+test('a mutated object that moves to another entity is refused', () => {
+  const carryLines = ({ lines }: Order) => {
+    for (const line of lines) line.count++;
+    return { number: 8, lines };
+  };
+  assert.throws(() => updateOrder({ stableIdentity: ['[number]'] }, carryLines), UNDECLARED);
+});

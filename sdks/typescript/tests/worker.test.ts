@@ -265,3 +265,12 @@ for (const fields of [{ account: '' }, { account: null as never }, { supersedeKe
     assert.match(error ?? '', /must not be empty/);
   });
 }
+
+test('a success ends the delay of a host whose earlier calls never end', async () => {
+  let callCount = 0;
+  const handleEvent = () => (callCount++ % 2 === 0 ? new Promise<void>(() => {}) : undefined);
+  const runner = new HostRunner([{ id: 'test', start: 'latest', process: handleEvent }], new StateCache(0), 10);
+  const bytes = surety.Delivery.encode(createDelivery(1)).finish();
+  for (let count = 0; count < 12; count++) await runner.runDelivery(surety.Delivery.decode(bytes));
+  assert.equal(callCount, 12);
+});

@@ -148,6 +148,9 @@ def _is_plain_copy(value: Any, copy: Any, depth: int) -> bool:
 
 
 def _is_untyped_copy(value: object, copy: object) -> bool:
+    # A dataclass does not validate its fields, so one can hold the JSON of its type.
+    if (type(value) is dict and is_class_instance(copy)) or (type(value) is float and copy == Decimal(repr(value))):
+        return True
     if type(value) is dict and type(copy) is dict:
         return all(type(it) is str for it in copy) and not all(type(it) is str for it in value)
     return type(value) not in (*_SCALAR_TYPES, type(copy)) and type(copy) in (str, int, float, list, dict)

@@ -9,8 +9,10 @@ from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
 from datetime import datetime, time, timedelta
 from decimal import Decimal, InvalidOperation
-from functools import cached_property, lru_cache
+from functools import cached_property, lru_cache, partial
+from numbers import Number
 from typing import Any
+from uuid import UUID
 
 from pydantic import Secret, SecretBytes, SecretStr, TypeAdapter
 
@@ -56,6 +58,14 @@ def parse_envelope(text: bytes) -> Any:
 def format_json(value: object) -> bytes:
     """Writes JSON values and whatever pydantic serializes. A Decimal is a number. NaN and infinities raise."""
     return _encode_text(_ENCODER, value)
+
+
+def format_payload(value: object) -> bytes:
+    """Like `format_json`, but raises ValueError if a field of a model or a dataclass in `value` is not written."""
+    try:
+        return _encode_text(_PAYLOAD_ENCODER, value)
+    except DifferenceError as error:
+        raise ValueError(f"payload: {error}") from None
 
 
 def format_data(value: object) -> bytes:
@@ -161,7 +171,7 @@ class _Correction:
     """Corrects pydantic's JSON: a Decimal is itself, and a duration has no years, which have no fixed length."""
 
     round_trip: bool = False
-    # Their order depends on the process's hash seed.
+    # Their order depends on the process's hash seed, unless they hold numbers, which keep the order of release 0.4.0.
     sorts_sets: bool = False
     requires_every_field: bool = False
 
@@ -194,7 +204,8 @@ class _Correction:
             return {_remove_years(name): it for name, it in corrected.items()} if has_durations else corrected
         if isinstance(value, _SEQUENCE_TYPES) and isinstance(converted, list) and len(value) == len(converted):
             items = [self._correct_value(*pair, serializers) for pair in zip(value, converted, strict=True)]
-            return sorted(items, key=format_json) if self.sorts_sets and isinstance(value, set | frozenset) else items
+            is_unordered = isinstance(value, set | frozenset) and not all(isinstance(it, Number | UUID) for it in value)
+            return sorted(items, key=format_json) if self.sorts_sets and is_unordered else items
         return converted
 
     def _correct_instance(self, value: Any, converted: Any) -> Any:
@@ -309,7 +320,7 @@ def _require_unambiguous_bytes(text: bytes, value: object) -> None:
         if _BASE64.fullmatch(leaf) and b'"%b"' % leaf in text.replace(b"\\/", b"/"):
             raise ValueError(
                 'a bytes field holds text that can be Base64 or UTF-8. Declare val_json_bytes="utf8" in its model if '
-                "Python has written it, or else declare the field as Base64Bytes"
+                "Python has written it, or the field as str. If Java has, declare it as Base64Bytes"
             )
 
 
@@ -369,12 +380,14 @@ def _check_data(value: object, converted: object = None) -> None:
     elif is_class_instance(value):
         try:
             copy = get_codec(type(value)).decode_value(format_json(value if converted is None else converted))
-        except (ValueError, TypeError, NameError, RuntimeError):
+        except Exception:  # A validator can raise anything.
             return  # A class that is only written needs no more than its fields in the JSON.
         Comparison(_check_data).compare_values(value, copy)
 
 
 _DECODER = json.JSONDecoder(parse_float=_parse_float, parse_constant=_refuse_constant)
 _ENVELOPE_DECODER = json.JSONDecoder(parse_float=_parse_envelope_float, parse_constant=_refuse_constant)
-_ENCODER = json.JSONEncoder(ensure_ascii=False, allow_nan=False, separators=(",", ":"), default=_convert_object)
-_DATA_ENCODER = json.JSONEncoder(ensure_ascii=False, allow_nan=False, separators=(",", ":"), default=_convert_data)
+_create_encoder = partial(json.JSONEncoder, ensure_ascii=False, allow_nan=False, separators=(",", ":"))
+_ENCODER = _create_encoder(default=_convert_object)
+_PAYLOAD_ENCODER = _create_encoder(default=partial(_convert_object, requires_every_field=True))
+_DATA_ENCODER = _create_encoder(default=_convert_data)

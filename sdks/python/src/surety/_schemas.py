@@ -70,10 +70,14 @@ def find_serializers(schema: object, name: str = WHOLE_VALUE, found: Serializers
         serialization = schema.get("serialization") or {}
         is_class = schema.get("type") in _CLASS_SCHEMA_TYPES
         function = serialization.get("function")
-        if function and not (getattr(function, "__module__", None) or "").startswith("pydantic"):
+        if function and not _is_builtin(function):
             if not serialization.get("when_used", "always").startswith("json"):
                 found.other_names.add(name)
-            elif not is_class:
+            elif (
+                serialization["type"] == "function-plain"
+                and not is_class
+                and (_contains_decimal(schema) or "type" not in schema)
+            ):
                 found.json_only_names.add(name)
         if not is_class:
             for field_name, field_schema in _list_fields(schema):
@@ -112,7 +116,7 @@ def _create_class_format(value_type: type) -> ClassFormat:
             result.json_names[name] = json_name
         if is_excluded or field_schema.get("serialization_exclude_if"):
             result.omitted_attributes.add(name)
-        if name in result.omitted_attributes or result.serializers.has_name(json_name) or json_name not in read_names:
+        if name in result.omitted_attributes or _has_own_format(field_schema) or json_name not in read_names:
             result.unchecked_attributes.add(name)
     return result
 
@@ -129,9 +133,9 @@ def pair_members(value: object, json_object: Mapping[str, Any]) -> Mapping[Any, 
         class_format = get_class_format(type(value))
         members = {it: getattr(value, name, None) for name, it in class_format.json_names.items()}
         members = {**members, **(getattr(value, "__pydantic_extra__", None) or {})}
-        if class_format.serializers.has_name(WHOLE_VALUE):
+        if hasattr(value, "__pydantic_serializer__") or class_format.serializers.has_name(WHOLE_VALUE):
             return members
-    # A key of another type is written as text, and a dataclass can get aliases from the model around it.
+    # A key of another type is written as text, and a plain dataclass can get aliases from the model around it.
     if len(members) == len(json_object) and members.keys() != json_object.keys():
         return dict(zip(json_object, members.values(), strict=True))
     return members
@@ -141,6 +145,27 @@ def unwrap_root(value: object) -> object:
     while isinstance(value, RootModel):
         value = value.root
     return value
+
+
+def _has_own_format(schema: object) -> bool:
+    """Whether a serializer of the user's, or `SerializeAsAny`, writes a part of a field, outside of nested classes."""
+    if not isinstance(schema, dict):
+        return isinstance(schema, list | tuple) and any(map(_has_own_format, schema))
+    serialization = schema.get("serialization") or {}
+    function = serialization.get("function")
+    is_as_any = serialization.get("type") == "any" or "SerializeAsAny" in getattr(function, "__qualname__", "")
+    if is_as_any or (function and not _is_builtin(function)):
+        return True
+    members = [it for key, it in schema.items() if key not in _DATA_KEYS]
+    return schema.get("type") not in _CLASS_SCHEMA_TYPES and _has_own_format(members)
+
+
+def _is_builtin(serializer: object) -> bool:
+    return (getattr(serializer, "__module__", None) or "").startswith("pydantic")
+
+
+def _contains_decimal(schema: Schema) -> bool:
+    return any(it["type"] == "decimal" for it in list_schemas(schema))
 
 
 def _list_fields(schema: Schema) -> list[tuple[str, Schema]]:

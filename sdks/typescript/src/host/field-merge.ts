@@ -189,6 +189,16 @@ export class FieldMerge {
     return unpaired;
   }
 
+  /** The entity of `removed` is gone, but the code can have changed an object in it and set that elsewhere. */
+  #checkCarriedObjects(removed: LocatedNode, successors: Successors): void {
+    for (const [node, location] of removed.location.listChildren(removed.node)) {
+      if (!this.#pairedNodes.has(node) && successors.containsInstance(node)) {
+        refuseFields(node, location, 'the event changes its object and moves it to another entity');
+      }
+      this.#checkCarriedObjects({ node, location }, successors);
+    }
+  }
+
   /** Throws if a removed object with an unknown field may live on in another object. */
   #checkRemoval(removed: LocatedNode, outerPath: string, successors: Successors): void {
     const { node, location } = removed;
@@ -199,7 +209,10 @@ export class FieldMerge {
       field === undefined
         ? this.#pairedNodes.has(node) || (!this.#isMigration && location.isIdentifiedByKey())
         : !successors.mayContainIdentity(removed, field);
-    if (isOtherEntity) return;
+    if (isOtherEntity) {
+      this.#checkCarriedObjects(removed, successors);
+      return;
+    }
     if (
       field !== undefined ||
       (this.#isMigration ? this.#successors.length > 0 : successors.mayContainObject(removed))

@@ -64,7 +64,7 @@ export class HostRunner {
   readonly #processors = new Map<string, Processor>();
   readonly #cache: StateCache;
   readonly #eventTimeoutMs: number;
-  /** By host id, the calls that have timed out and still run, and the time of the last timeout. */
+  /** By host id, the calls that have timed out since its last success and still run, and the time of the last timeout. */
   readonly #abandonedCalls = new Map<string, { count: number; timeMs: number }>();
 
   constructor(processors: readonly Processor[], cache: StateCache, eventTimeoutMs: number) {
@@ -140,6 +140,8 @@ export class HostRunner {
     } catch (error) {
       result.error = describeError(error);
     }
+    if (index > 0 && !result.error && this.#abandonedCalls.size > 0)
+      this.#abandonedCalls.delete(formatHostId(delivery));
     this.#cache.putState(delivery, state, index);
     result.processedCount = index;
     result.stateChanges = [...changes.values()];
@@ -230,7 +232,7 @@ export class HostRunner {
     const calls = this.#abandonedCalls.get(hostId) ?? { count: 0, timeMs: 0 };
     this.#abandonedCalls.set(hostId, Object.assign(calls, { count: calls.count + 1, timeMs: performance.now() }));
     const removeCall = () => {
-      if (--calls.count === 0) this.#abandonedCalls.delete(hostId);
+      if (--calls.count === 0 && this.#abandonedCalls.get(hostId) === calls) this.#abandonedCalls.delete(hostId);
     };
     pending.then(removeCall, removeCall);
     context.abort(error);

@@ -33,12 +33,14 @@ export function groupBy<T, K>(items: readonly T[], getKey: (item: T) => K): Map<
 /** The written objects in which a removed one may live on. */
 export class Successors {
   readonly #successors: Successor[];
+  readonly #instances: Set<object>;
   readonly #identified: Map<string, Successor[]>;
   readonly #unidentified: Successor[];
   readonly #byIdentity = new Map<string, Map<string | undefined, Successor[]>>();
 
   constructor(successors: Successor[]) {
     this.#successors = successors;
+    this.#instances = new Set(successors.flatMap(({ node }) => node.instance ?? []));
     const identified = successors.filter((successor) => successor.isIdentified);
     this.#identified = groupBy(identified, ({ node }) => node.content);
     const byShape = groupBy(
@@ -48,6 +50,10 @@ export class Successors {
     );
     // Two stand for all of a shape, because only one of them can be an ancestor of a removed object.
     this.#unidentified = [...byShape.values()].flatMap((group) => group.slice(0, 2));
+  }
+
+  containsInstance({ instance }: ValueNode): boolean {
+    return instance !== undefined && this.#instances.has(instance);
   }
 
   mayContainObject(removed: LocatedNode): boolean {

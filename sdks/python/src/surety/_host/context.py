@@ -4,7 +4,7 @@ from typing import Literal
 
 from surety._host.state_cache import HostState
 from surety._host.transaction import StateTransaction
-from surety._json import format_data, format_json
+from surety._json import format_data, format_payload
 from surety._protocol import EventOutput, ObligationRequest
 from surety._validation import convert_duration, convert_time, require_choice, require_text
 
@@ -76,7 +76,7 @@ class ProcessorContext(StateTransaction):
         request = ObligationRequest(
             provider=require_text(provider, "provider"),
             target=require_text(target, "target"),
-            payload_json=format_json(payload),
+            payload_json=format_payload(payload),
             operation=operation,
             account=account,
             supersede_key=supersede_key,

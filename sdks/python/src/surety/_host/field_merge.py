@@ -206,9 +206,9 @@ class FieldMerge:
             may_live_on = bool(self._successors)
         elif field := location.find_identity_field(known):
             if not (may_live_on := successors.may_contain_identity(known, location, field)):
-                return
+                return self._check_carried_objects(known, location, successors)
         elif location.is_identified_by_key():
-            return
+            return self._check_carried_objects(known, location, successors)
         else:
             may_live_on = successors.may_contain_object(known, location)
         if known in self._paired_nodes and (self._is_migration or not location.find_identity_field(known)):
@@ -219,6 +219,15 @@ class FieldMerge:
             self._check_removal(child, _enter_lost_child(known, location), outer_path, successors)
         for child, child_location in location.list_children(known):
             self._check_removal(child, child_location, outer_path, successors)
+
+    def _check_carried_objects(self, known: ValueNode, location: Location, successors: Successors) -> None:
+        """The entity of `known` is gone, but the code can have changed an object in it and set that elsewhere."""
+        for child, child_location in location.list_children(known):
+            if child not in self._paired_nodes and successors.contains_instance(child):
+                _refuse_fields(
+                    child, child_location, "the event changes its object and moves it to another entity", None
+                )
+            self._check_carried_objects(child, child_location, successors)
 
 
 def _enter_lost_child(parent: ValueNode, location: Location) -> Location:

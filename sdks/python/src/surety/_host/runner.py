@@ -6,6 +6,7 @@ import traceback
 import uuid
 from collections import Counter
 from collections.abc import Callable, Sequence
+from contextvars import ContextVar
 from typing import Any
 
 from surety._event import convert_event
@@ -25,6 +26,9 @@ _MAX_ERROR_LENGTH = 4096
 _CHANGE_OVERHEAD_BYTES = 16
 
 ResultCallback = Callable[[DeliveryResult], None]
+
+# The run that the current task, or its parent, belongs to.
+current_run: ContextVar["DeliveryRun | None"] = ContextVar("current_run", default=None)
 
 
 class HostRunner:
@@ -82,6 +86,7 @@ class HostRunner:
             return
         task = asyncio.current_task()
         run = self.runs[task] = DeliveryRun(self, processor, delivery, state, send_result)
+        current_run.set(run)
         try:
             await run.process_events()
         finally:

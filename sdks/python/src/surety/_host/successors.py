@@ -28,6 +28,7 @@ class Successors:
 
     def __init__(self, successors: list[Successor]) -> None:
         self._successors = successors
+        self._instance_ids = {id(it.node.instance) for it in successors if it.node.instance is not None}
         self._identified: defaultdict[Hashable, list[Successor]] = defaultdict(list)
         self._by_identity: dict[str, defaultdict[Hashable, list[Successor]]] = {}
         by_shape: defaultdict[Hashable, list[Successor]] = defaultdict(list)
@@ -39,6 +40,9 @@ class Successors:
                 by_shape[it.node.value_class, it.location.type_path, names].append(it)
         # Two stand for all of a shape, because only one of them can be an ancestor of a removed object.
         self._unidentified = [it for group in by_shape.values() for it in group[:2]]
+
+    def contains_instance(self, removed: ValueNode) -> bool:
+        return id(removed.instance) in self._instance_ids
 
     def may_contain_object(self, removed: ValueNode, location: Location) -> bool:
         for it in [*self._unidentified, *self._identified.get(removed.content, ())]:

@@ -156,8 +156,13 @@ def _list_scalars(json: object, path: _ScalarPath = ()) -> Iterator[tuple[_Scala
     if isinstance(json, dict):
         for name, member in json.items():
             yield from _list_scalars(member, (*path, name))
-    elif not isinstance(json, list):
-        yield path, _normalize_spelling(json)
+    else:
+        yield path, _collect_scalars(json) if isinstance(json, list) else _normalize_spelling(json)
+
+
+def _collect_scalars(elements: list[Any]) -> Hashable:
+    """Returns the scalar elements, in any order."""
+    return frozenset(_normalize_spelling(it) for it in elements if not isinstance(it, dict | list))
 
 
 def _are_compatible(stored: list[Any], nodes: list[ValueNode]) -> bool:
@@ -171,7 +176,7 @@ def _is_compatible(stored: Any, known: ValueNode) -> bool:
             return False
         return all(_is_compatible(it, member) for name, it in stored.items() if (member := known.find_member(name)))
     if isinstance(stored, list) and len(stored) == len(known.elements) and known.is_set:
-        return all(any(_is_compatible(it, node) for node in known.elements) for it in stored)
+        return _collect_scalars(stored) == _collect_scalars(known.json)
     if isinstance(stored, list):
         return isinstance(known.json, list) and _are_compatible(stored, known.elements)
     return not isinstance(stored, dict) and _normalize_spelling(stored) == _normalize_spelling(known.json)

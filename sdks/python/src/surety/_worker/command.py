@@ -64,7 +64,7 @@ def run_worker(
         signal.signal(signal.SIGTERM, handle_signal)
         signal.signal(signal.SIGINT, handle_signal)
         _restore_signals_in_children()
-        asyncio.get_running_loop().set_default_executor(ThreadPool())
+        asyncio.get_running_loop().set_default_executor(ThreadPool(owns_process=True))
         async with lifespan():
             await worker.run()
 

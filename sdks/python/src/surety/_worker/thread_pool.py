@@ -8,9 +8,11 @@ from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Any, ParamSpec, TypeVar
 
+from surety._host.runner import DeliveryRun, current_run
+
 # That of asyncio's own executor.
 _MAX_RUNNING_COUNT = min(32, (os.cpu_count() or 1) + 4)
-# The process exits with this many, because nothing else ends a thread.
+# Nothing ends a thread. Beyond this many, a worker's own process exits, and an application's calls wait.
 _MAX_ABANDONED_COUNT = 512
 
 _logger = logging.getLogger("surety.worker")
@@ -20,10 +22,11 @@ T = TypeVar("T")
 
 
 class ThreadPool(ThreadPoolExecutor):
-    """A call whose caller was cancelled, as at an event's timeout, no longer counts against the limit of threads."""
+    """A call whose event has timed out no longer counts against the limit of threads."""
 
-    def __init__(self) -> None:
-        super().__init__(max_workers=_MAX_RUNNING_COUNT + _MAX_ABANDONED_COUNT, thread_name_prefix="asyncio")
+    def __init__(self, owns_process: bool) -> None:
+        super().__init__(max_workers=_MAX_RUNNING_COUNT, thread_name_prefix="asyncio")
+        self._owns_process = owns_process
         self._lock = threading.RLock()
         # By the future of each call's caller. It stays pending, so that a cancellation always reaches it.
         self._queued_calls: dict[Future[Any], Callable[[], object]] = {}
@@ -32,7 +35,7 @@ class ThreadPool(ThreadPoolExecutor):
 
     def submit(self, function: Callable[P, T], /, *arguments: P.args, **keywords: P.kwargs) -> Future[T]:
         future: Future[T] = Future()
-        future.add_done_callback(self._release_call)
+        future.add_done_callback(functools.partial(self._release_call, current_run.get()))
         with self._lock:
             self._queued_calls[future] = functools.partial(function, *arguments, **keywords)
             self._start_calls()
@@ -63,14 +66,16 @@ class ThreadPool(ThreadPoolExecutor):
             else:
                 future.set_result(finished.result())
 
-    def _release_call(self, future: Future[Any]) -> None:
+    def _release_call(self, run: DeliveryRun | None, future: Future[Any]) -> None:
         with self._lock:
             self._queued_calls.pop(future, None)
-            if future not in self._running_calls:
+            if future not in self._running_calls or not (run and run.is_abandoned):
                 return
-            self._running_calls.remove(future)
-            self._abandoned_calls.add(future)
-            if len(self._abandoned_calls) >= _MAX_ABANDONED_COUNT:
-                _logger.critical("Exiting, because %d cancelled calls still block their threads", _MAX_ABANDONED_COUNT)
+            if len(self._abandoned_calls) < _MAX_ABANDONED_COUNT:
+                self._running_calls.remove(future)
+                self._abandoned_calls.add(future)
+                self._max_workers = max(self._max_workers, _MAX_RUNNING_COUNT + len(self._abandoned_calls))
+                self._start_calls()
+            elif self._owns_process:
+                _logger.critical("Exiting, because %d calls of timed-out events still block", _MAX_ABANDONED_COUNT)
                 os._exit(1)
-            self._start_calls()

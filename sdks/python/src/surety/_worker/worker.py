@@ -75,7 +75,7 @@ class Worker:
         loop = asyncio.get_running_loop()
         # An executor that the application has set or used stays.
         if getattr(loop, "_default_executor", True) is None:
-            loop.set_default_executor(ThreadPool())
+            loop.set_default_executor(ThreadPool(self._owns_process))
         io_thread = IoThread(self._endpoints, self._hello, self._runner, self._start_jobs, self._accepted.set)
         self._io_thread = io_thread
         finished = io_thread.start_thread(self._health_address, self._owns_process)

@@ -266,6 +266,7 @@ final class FieldMerge {
     if ((identityField == null && successors.hasMoved(known))
         || (location.isIdentifiedByKey() && !identities.convertsClasses())
         || (identityField != null && !successors.containsIdentity(known, identityField))) {
+      known.visitChildren(location, (child, at) -> checkCarriedObjects(child, at, successors));
       return;
     }
     if (identityField != null || hasConvertedValue || successors.containsClassOf(known)) {
@@ -279,6 +280,20 @@ final class FieldMerge {
                   "the event removes its object and adds or changes one of that class", remedies));
     }
     known.visitChildren(location, (child, at) -> checkRemoval(child, at, outermost, successors));
+  }
+
+  /** The entity around {@code known} is gone, but the code can have set its instance elsewhere. */
+  private static void checkCarriedObjects(
+      ValueNode known, Location location, Successors successors) {
+    if (!successors.hasMoved(known) && successors.containsChangedInstance(known)) {
+      refuseUnknownFields(
+          known,
+          location,
+          field ->
+              field.createFailure(
+                  "the event changes its object and moves it to another entity", Map.of()));
+    }
+    known.visitChildren(location, (child, at) -> checkCarriedObjects(child, at, successors));
   }
 
   private static void refuseLostElement(ValueNode lost, Location location) {

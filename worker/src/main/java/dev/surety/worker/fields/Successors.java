@@ -64,6 +64,12 @@ final class Successors {
     return same;
   }
 
+  boolean containsChangedInstance(ValueNode known) {
+    return known.instance != null
+        && addedByInstance.getOrDefault(known.instance, List.of()).stream()
+            .anyMatch(added -> !known.hasEqualContent(added));
+  }
+
   /** Whether {@link #takeSameObjects} has found {@code known}. */
   boolean hasMoved(ValueNode known) {
     return movedObjects.contains(known);

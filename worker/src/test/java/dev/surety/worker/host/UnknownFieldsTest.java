@@ -482,6 +482,22 @@ class UnknownFieldsTest {
     assertUpdate(key.withStableIdentity(), increment, "{'count':2,'city':'c','x':1}");
   }
 
+  @Test
+  void refusesToDropTheFieldOfAMutatedBeanThatMovesToAnotherEntity() {
+    record Order(int id, List<Bean> lines) {}
+    storeJson("k", "{'id':7,'lines':[{'count':1,'city':'c','x':1}]}");
+
+    String error =
+        updateValue(
+            StateKey.of("k", Order.class).withStableIdentity("[id]"),
+            old -> {
+              old.lines.getFirst().count++;
+              return new Order(8, old.lines);
+            });
+
+    assertThat(error).contains("field \"lines[].x\"");
+  }
+
   static final class OpenBean {
     @JsonAnyGetter @JsonAnySetter final Map<String, Object> values = new HashMap<>();
   }
