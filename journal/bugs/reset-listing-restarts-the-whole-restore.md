@@ -1,6 +1,6 @@
 # A broken listing restarted the whole restore
 
-- **Script.** `reports__reset_listing_restarts_the_whole_restore`
+- **Script.** `reports__reset_listing_restarts_the_whole_restore` has a note, but no script.
 - **Found by** the tester of the reports (a model).
 - **How it showed.** A store that broke 2% of its listings prevented every restore.
 - **Cause.** The SDK does not repeat a request whose body it cannot parse.

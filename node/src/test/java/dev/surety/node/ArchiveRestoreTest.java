@@ -760,6 +760,30 @@ class ArchiveRestoreTest {
     assertThat(getMetadata().getVersion()).isZero();
   }
 
+  /** Otherwise the log of a busy node would expire the last entry that a reboot can compare. */
+  @Test
+  void archivesEntriesOfAnIdleMetadataGroup() throws Exception {
+    startArchived("a");
+    appendArchivedEvents();
+    try (Archive archive = Archive.openArchive(url)) {
+      History history = Objects.requireNonNull(archive.findNewestHistory());
+      Thread.sleep(Duration.ofSeconds(2)); // The entries of the start are then archived.
+      long index = archive.readCuts(history).get(Groups.METADATA).getIndex();
+
+      cluster.waitUntil(
+          "a later entry is archived",
+          () ->
+              cluster
+                      .getNode("a")
+                      .status()
+                      .getLocalStatus()
+                      .getArchive()
+                      .getGroupsOrThrow(Groups.METADATA)
+                      .getArchivedIndex()
+                  > index);
+    }
+  }
+
   @Test
   void restoresNothingWhileTheNodesPeersDiffer() throws Exception {
     cluster.addPeers("a", "b", "c");

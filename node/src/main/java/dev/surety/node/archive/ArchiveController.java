@@ -16,6 +16,7 @@ import dev.surety.protocol.GroupProgress;
 import dev.surety.protocol.MetadataCommand;
 import dev.surety.protocol.Rule;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -31,6 +32,12 @@ import org.slf4j.LoggerFactory;
 final class ArchiveController {
   private static final Logger LOG = LoggerFactory.getLogger(ArchiveController.class);
 
+  /**
+   * After a reboot, {@link LogCheck} needs an archived entry that is still in the log. The busy
+   * partitions of the same node would expire the last one of an idle metadata group.
+   */
+  private static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(10);
+
   /** An idle group is uploaded each second. */
   private static final long STALL_LAG_MS = 2_000;
 
@@ -44,6 +51,7 @@ final class ArchiveController {
   private final BackgroundTask<Long> deletionTask;
   private CompletableFuture<?> submission = CompletableFuture.completedFuture(null);
   private long lastDeletionMs;
+  private long lastHeartbeatNs = System.nanoTime();
 
   ArchiveController(
       Archive archive, MetadataService metadata, ExecutorService executor, ArchiveClock dates) {
@@ -63,6 +71,10 @@ final class ArchiveController {
     AdvanceArchive.Builder step = AdvanceArchive.newBuilder().setRequestId(settings.getRequestId());
     if (!submission.isDone()) {
       return;
+    }
+    if (System.nanoTime() - lastHeartbeatNs >= HEARTBEAT_INTERVAL.toNanos()) {
+      lastHeartbeatNs = System.nanoTime();
+      var _ = metadata.readCurrentMetadata(); // It commits an entry that changes nothing.
     }
     boolean isStalled = isStalled(status, settings.getStalled());
     if (isStalled != settings.getStalled()
