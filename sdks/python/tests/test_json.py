@@ -363,6 +363,10 @@ class Webhook(BaseModel):
         (Quote(prices={1: Decimal("1.5")}, price=Decimal("1.5")), '{"prices":{"0x1":1.5},"price":1.5,"total":4.5}'),
         (Webhook(object=Charge(cents=1)), '{"charge":{"cents":1}}'),
         (wrap_value(SerializeAsAny[Charge], Refund(cents=1)), '{"item":{"cents":1}}'),
+        (
+            wrap_value(Annotated[Charge, PlainSerializer(lambda _: {}, when_used="json")], Charge(cents=1)),
+            '{"item":{}}',
+        ),
         ({1, 2, 10}, "[1,2,10]"),
     ],
 )

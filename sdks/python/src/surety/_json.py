@@ -6,7 +6,7 @@ import os
 import re
 from collections import deque
 from collections.abc import Iterator, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from datetime import datetime, time, timedelta
 from decimal import Decimal, InvalidOperation
 from functools import cached_property, lru_cache, partial
@@ -176,6 +176,8 @@ class _Correction:
     requires_every_field: bool = False
 
     def correct_member(self, name: str, value: object, converted: Any, serializers: Serializers) -> Any:
+        if self.requires_every_field and name in serializers.unchecked_names:
+            return replace(self, requires_every_field=False).correct_member(name, value, converted, serializers)
         return converted if name in serializers.json_only_names else self._correct_value(value, converted, serializers)
 
     def _correct_value(self, value: Any, converted: Any, serializers: Serializers) -> Any:

@@ -22,7 +22,11 @@ WHOLE_VALUE = ""
 class Serializers:
     """The JSON names whose values the user's serializers write. It excludes those of nested classes."""
 
+    # Those that apply only to JSON, and format a Decimal or a whole class.
     json_only_names: set[str] = field(default_factory=set)
+    # The other ones that apply only to JSON. They can omit fields.
+    unchecked_names: set[str] = field(default_factory=set)
+    # Those that apply in every mode.
     other_names: set[str] = field(default_factory=set)
 
     def has_name(self, name: str) -> bool:
@@ -73,12 +77,10 @@ def find_serializers(schema: object, name: str = WHOLE_VALUE, found: Serializers
         if function and not _is_builtin(function):
             if not serialization.get("when_used", "always").startswith("json"):
                 found.other_names.add(name)
-            elif (
-                serialization["type"] == "function-plain"
-                and not is_class
-                and (_contains_decimal(schema) or "type" not in schema)
-            ):
+            elif "type" not in schema or (serialization["type"] == "function-plain" and _is_decimal_field(schema)):
                 found.json_only_names.add(name)
+            elif not is_class:
+                found.unchecked_names.add(name)
         if not is_class:
             for field_name, field_schema in _list_fields(schema):
                 find_serializers(field_schema, field_schema.get("serialization_alias", field_name), found)
@@ -164,8 +166,8 @@ def _is_builtin(serializer: object) -> bool:
     return (getattr(serializer, "__module__", None) or "").startswith("pydantic")
 
 
-def _contains_decimal(schema: Schema) -> bool:
-    return any(it["type"] == "decimal" for it in list_schemas(schema))
+def _is_decimal_field(schema: Schema) -> bool:
+    return schema["type"] not in _CLASS_SCHEMA_TYPES and any(it["type"] == "decimal" for it in list_schemas(schema))
 
 
 def _list_fields(schema: Schema) -> list[tuple[str, Schema]]:
