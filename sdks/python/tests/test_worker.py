@@ -52,6 +52,7 @@ run_worker([handle_event], lifespan=open_pool)
 class ScriptedNode:
     def __init__(self, reader, writer):
         self._reader, self._writer, self._frames = reader, writer, FrameReader()
+        self.results = []
 
     def send_message(self, **fields):
         self._writer.write(encode_frame(NodeMessage(**fields).SerializeToString(), has_checksum=True))
@@ -60,7 +61,9 @@ class ScriptedNode:
         """Answers each heartbeat, until a message has the field `name`."""
         while chunk := await self._reader.read(1 << 16):
             self.send_message()
-            for message in map(WorkerMessage.FromString, self._frames.add_chunk(chunk)):
+            messages = list(map(WorkerMessage.FromString, self._frames.add_chunk(chunk)))
+            self.results += [result for message in messages for result in message.results]
+            for message in messages:
                 if name in (field.name for field, _ in message.ListFields()):
                     return getattr(message, name)
         self._writer.close()
@@ -133,7 +136,9 @@ async def test_an_event_does_not_time_out_while_it_waits_for_others_to_compute(t
     async with start_worker(tmp_path, "--event-timeout=3s") as (_, node, _):
         delivery = {"processor_id": "test", "state_included": True, "events": [{"event": {"type": "compute"}}]}
         node.send_message(deliveries=[delivery | {"stream": str(index), "epoch": index} for index in range(300)])
-        assert (await node.receive_field("results"))[0].error == ""
+        while len(node.results) < 300:
+            assert await node.receive_field("results")
+        assert {result.error for result in node.results} == {""}
 
 
 @pytest.mark.parametrize("name", ["account", "supersede_key", "tag"])

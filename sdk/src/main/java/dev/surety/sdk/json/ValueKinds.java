@@ -131,8 +131,8 @@ final class ValueKinds {
 
   /** No accessor shows it, but a clone has it too. */
   @SuppressWarnings("unchecked")
-  private static boolean hasAccessOrder(LinkedHashMap<?, ?> map) {
-    var clone = (Map<Object, Object>) map.clone();
+  private static boolean hasAccessOrder(Map<?, ?> map) {
+    var clone = (Map<Object, Object>) ((LinkedHashMap<?, ?>) map).clone();
     clone.clear();
     clone.put(0, 0);
     clone.put(1, 1);

@@ -145,7 +145,7 @@ class UnwrittenTimeTest {
   }
 
   static final class RoundedQuote {
-    private final RoundingMode mode = RoundingMode.values()[EPOCH_DAY.get() % 2];
+    private final RoundingMode mode = EPOCH_DAY.get() > 0 ? RoundingMode.UP : RoundingMode.DOWN;
     public long cents;
   }
 
@@ -171,7 +171,7 @@ class UnwrittenTimeTest {
   }
 
   @Test
-  @SuppressWarnings("NullOptional")
+  @SuppressWarnings({"NullOptional", "NullableOptional"}) // That is the mistake under test.
   void refusesANullOptionalInData() {
     record Patch(@Nullable Optional<String> coupon) {}
 

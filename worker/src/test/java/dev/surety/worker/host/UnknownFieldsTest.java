@@ -484,15 +484,15 @@ class UnknownFieldsTest {
 
   @Test
   void refusesToDropTheFieldOfAMutatedBeanThatMovesToAnotherEntity() {
-    record Order(int id, List<Bean> lines) {}
+    record Bill(int id, List<Bean> lines) {}
     storeJson("k", "{'id':7,'lines':[{'count':1,'city':'c','x':1}]}");
 
     String error =
         updateValue(
-            StateKey.of("k", Order.class).withStableIdentity("[id]"),
+            StateKey.of("k", Bill.class).withStableIdentity("[id]"),
             old -> {
               old.lines.getFirst().count++;
-              return new Order(8, old.lines);
+              return new Bill(8, old.lines);
             });
 
     assertThat(error).contains("field \"lines[].x\"");
