@@ -22,6 +22,25 @@ The first version charged each due action as a record. A burst of 5,000 lanes of
 
 A step still copies the bytes of all checkpoints, so its cost grows with the processors, as it does when each has one large value.
 
+## Cost
+
+One leader in `PartitionFixture` appended, delivered and committed 58,000 events on 2,000 streams, each of which changed one key. The figures are microseconds of CPU time for each event, as the best of seven rounds, in three alternating runs on a busy machine.
+
+| Inline keys | Before | After |
+|---|---|---|
+| 2 | 6.56, 5.96, 6.39 | 6.32, 6.53, 6.49 |
+| 30 | 12.99, 13.07, 13.14 | 14.32, 14.18, 14.70 |
+
+A small state costs the same, within the noise. One processor with 30 keys costs 10% more, because its entries are parsed for the delivery and again for the commit. Throughput on a cluster was not measured.
+
+## Recovery from 0.4.0
+
+Each of the three scripts was also run on 0.4.0 up to its trigger and for 12 to 40 s beyond. The nodes were then killed and started with this build. The deploy resumed in 13 s, no node exited, and the erasure left an outage of 3 s, which includes the restart.
+
+## Tests that depended on a seed
+
+These changes shift the simulation's schedules. One of `ErasureSimulationTest`'s 40 seeds had reached a repeated erasure, so it now continues with further seeds until it has every case. Of 160 seeds, three reached that case before and two afterwards, with no violation. The two seeds that detected the mutant `EVICT_BEFORE_THE_LAST_CALL` still run, but `LaneEvictionTest` now detects it. A test with four accounts in a full cache did not detect it.
+
 ## What remains
 
 - A configuration with very many changed accounts is applied by one entry in each partition.
