@@ -48,6 +48,9 @@ final class Budget extends TimerQueue.Element {
 
   private int inFlightCount;
 
+  /** The part of {@code inFlightCount} that no fault has preceded, or whose node is lost. */
+  private int earlierCallCount;
+
   /** Slots that are unused but may still be claimed, valid during {@link #issueTokens}. */
   private int claimableRateCount;
 
@@ -290,6 +293,7 @@ final class Budget extends TimerQueue.Element {
     long nextExpiryNs = Timing.NEVER;
     reservedCount = 0;
     inFlightCount = 0;
+    earlierCallCount = 0;
     for (var iterator = holders.values().iterator(); iterator.hasNext(); ) {
       Holder holder = iterator.next();
       if (holder.isIdle() || nowNs >= holder.expiryNs) {
@@ -300,6 +304,8 @@ final class Budget extends TimerQueue.Element {
       } else {
         reservedCount += holder.reservedCount;
         inFlightCount += holder.inFlightCount;
+        earlierCallCount +=
+            holder.session == null ? holder.inFlightCount : holder.report.getEarlierCallCount();
         nextExpiryNs = Math.min(nextExpiryNs, holder.expiryNs);
       }
     }
@@ -383,13 +389,15 @@ final class Budget extends TimerQueue.Element {
   }
 
   private long getNextTokenNs(long nowNs, long roundTripNs) {
-    int concurrency = probes.hasFault() ? 1 : limit.concurrency();
+    int concurrency = limit.concurrency();
     boolean isInheriting = hasInherited && nowNs < issuerStartNs && !probes.hasFault();
     if (isInheriting && limit.hasConcurrency()) {
       concurrency = Math.min(concurrency, inheritedPermitCount);
     }
     int clusterLimit = Math.max(4, getReservationLimit(CLUSTER_RESERVATION_DIVISOR, roundTripNs));
     if (reservedCount + inFlightCount + claimablePermitCount >= concurrency
+        // The reply to an earlier call cannot end the fault, so a probe does not wait for it.
+        || (probes.hasFault() && reservedCount + inFlightCount > earlierCallCount)
         || reservedCount >= clusterLimit) {
       return Timing.NEVER;
     }

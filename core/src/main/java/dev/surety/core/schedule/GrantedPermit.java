@@ -171,7 +171,7 @@ final class GrantedPermit implements Permit {
     innermostScope.defaultLimit.recordCall(
         commitEndNs - grantNs, startNs - commitEndNs, nowNs - startNs);
     for (Scope scope = innermostScope; scope != null; scope = scope.parent) {
-      scope.recordEnd(request.stream(), nowNs);
+      scope.recordEnd(request.stream(), startNs, nowNs);
       scope.health.recordCallEnd(failed);
     }
     if (failed) {

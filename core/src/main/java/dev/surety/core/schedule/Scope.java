@@ -82,6 +82,11 @@ final class Scope extends TimerQueue.Element {
   private int dueTokenCount;
   private int unstartedCount;
   private int inFlightCount;
+
+  /** The calls in flight that have started during the fault that began at {@link #probedFaultNs}. */
+  private int runningProbeCount;
+
+  private long probedFaultNs = Timing.DISTANT_PAST;
   private boolean keepSpare;
   private boolean prefetching;
   private long lastUseNs;
@@ -196,11 +201,11 @@ final class Scope extends TimerQueue.Element {
 
   /** Returns whether an operator's pause, a Retry-After or a stall forbids every call. */
   boolean isSuspended(long nowNs) {
-    return limit.paused() || nowNs < health.getRetryNs() || isStalled(nowNs);
+    return limit.paused() || nowNs < health.getRetryNs() || nowNs < getStallProbeNs(nowNs);
   }
 
   boolean isUnrestricted(long nowNs) {
-    return !needsTokens() && !isSuspended(nowNs);
+    return !needsTokens() && !isSuspended(nowNs) && !isStalled(nowNs);
   }
 
   int getWaiterCount() {
@@ -265,7 +270,8 @@ final class Scope extends TimerQueue.Element {
     if (isSuspended(nowNs)) {
       return 0;
     }
-    return needsTokens() ? Math.min(getHeadroom(), leaseValid ? dueTokenCount : 0) : getHeadroom();
+    int headroom = isStalled(nowNs) ? Math.clamp(1 - unstartedCount, 0, getHeadroom()) : getHeadroom();
+    return needsTokens() ? Math.min(headroom, leaseValid ? dueTokenCount : 0) : headroom;
   }
 
   /** Returns when time alone can next let a waiter move. */
@@ -273,6 +279,10 @@ final class Scope extends TimerQueue.Element {
     collectDueTokens(nowNs);
     if (nowNs < health.getRetryNs()) {
       return health.getRetryNs();
+    }
+    long probeNs = getStallProbeNs(nowNs);
+    if (nowNs < probeNs) {
+      return probeNs;
     }
     return Math.min(
         futureTokensNs.isEmpty() ? Timing.NEVER : futureTokensNs.getFirst(),
@@ -305,14 +315,21 @@ final class Scope extends TimerQueue.Element {
   void recordStart(long nowNs) {
     unstartedCount--;
     inFlightCount++;
+    if (health.hasFault()) {
+      runningProbeCount = countProbes() + 1;
+      probedFaultNs = health.getFaultStartNs();
+    }
     startMeter.recordEvent(nowNs);
     if (needsTokens()) {
       unreportedStartsNs.add(nowNs);
     }
   }
 
-  void recordEnd(String stream, long nowNs) {
+  void recordEnd(String stream, long startNs, long nowNs) {
     inFlightCount--;
+    if (runningProbeCount > 0 && startNs >= probedFaultNs) {
+      runningProbeCount--;
+    }
     recordUse(stream, nowNs);
     if (users != null) {
       users.removePermit(stream);
@@ -365,6 +382,7 @@ final class Scope extends TimerQueue.Element {
             .setQueueLength(totalWaiterCount);
     if (parent == null || needsTokens()) { // Otherwise no report would follow when the calls end.
       report.setUnstartedCount(unstartedCount).setInFlightCount(inFlightCount);
+      report.setEarlierCallCount(health.hasFault() ? inFlightCount - countProbes() : 0);
     }
     if (queue != null) {
       // While the scope itself has a fault, its retries are its preferred probes.
@@ -391,6 +409,7 @@ final class Scope extends TimerQueue.Element {
   /** Returns whether the issuer's record of this node is now out of date. */
   boolean applyGrant(ScopeGrant grant, long nowNs) {
     boolean neededTokens = needsTokens();
+    boolean hadFault = health.hasFault();
     int previousTokenCount = getTokenCount();
     if (grant.getRevoke()) {
       dropTokens();
@@ -409,6 +428,7 @@ final class Scope extends TimerQueue.Element {
       totals = grant.getTotals();
     }
     return neededTokens != needsTokens()
+        || (!hadFault && health.hasFault() && inFlightCount > 0)
         || (grant.getRevoke() && previousTokenCount > 0)
         || (!keepSpare && getTokenCount() > getNeededCount());
   }
@@ -482,8 +502,21 @@ final class Scope extends TimerQueue.Element {
     if (parent == null || !id.hasTarget()) {
       return stallDetector.isStalled(nowNs);
     }
-    Scope owner = id.getAccount().isEmpty() ? root : parent;
-    return owner.stallDetector.isTargetStalled(id.getTarget(), nowNs);
+    return getTargetDetector().isTargetStalled(id.getTarget(), nowNs);
+  }
+
+  /** Returns a time in the past unless this scope is stalled. */
+  private long getStallProbeNs(long nowNs) {
+    if (!isStalled(nowNs)) {
+      return Timing.DISTANT_PAST;
+    }
+    return parent == null || !id.hasTarget()
+        ? stallDetector.getProbeNs()
+        : getTargetDetector().getTargetProbeNs(id.getTarget());
+  }
+
+  private StallDetector getTargetDetector() {
+    return (id.getAccount().isEmpty() ? root : Objects.requireNonNull(parent)).stallDetector;
   }
 
   private void collectDueTokens(long nowNs) {
@@ -491,6 +524,10 @@ final class Scope extends TimerQueue.Element {
       futureTokensNs.removeFirst();
       dueTokenCount++;
     }
+  }
+
+  private int countProbes() {
+    return probedFaultNs == health.getFaultStartNs() ? runningProbeCount : 0;
   }
 
   private int getTokenCount() {

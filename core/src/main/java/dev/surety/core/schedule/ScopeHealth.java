@@ -106,11 +106,20 @@ final class ScopeHealth {
     if (fault != ScopeFault.SCOPE_FAULT_CIRCUIT_OPEN) {
       return FairQueue.Mode.ALTERNATING;
     }
-    long sendNs = Math.max(faultStartNs, lastFirstSendNs);
-    long intervalNs =
-        Math.clamp(
-            3 * (sendNs - faultStartNs), MIN_SEND_PROBE_INTERVAL_NS, MAX_SEND_PROBE_INTERVAL_NS);
-    return nowNs < sendNs + intervalNs ? FairQueue.Mode.DOUBTS_FIRST : FairQueue.Mode.ALTERNATING;
+    return nowNs < getNextSendProbeNs(faultStartNs, Math.max(faultStartNs, lastFirstSendNs))
+        ? FairQueue.Mode.DOUBTS_FIRST
+        : FairQueue.Mode.ALTERNATING;
+  }
+
+  /** Each such probe can add a doubt, so their interval grows with the age of the fault. */
+  static long getNextSendProbeNs(long startNs, long lastSendNs) {
+    return lastSendNs
+        + Math.clamp(
+            3 * (lastSendNs - startNs), MIN_SEND_PROBE_INTERVAL_NS, MAX_SEND_PROBE_INTERVAL_NS);
+  }
+
+  long getFaultStartNs() {
+    return faultStartNs;
   }
 
   void recordCallEnd(boolean failed) {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * Detects an account or a target that accepts calls and answers none. The circuit breaker learns of
@@ -17,8 +18,10 @@ final class StallDetector {
   private static final class UnansweredCalls {
     int count;
     long firstStartNs;
+    long lastStartNs;
 
     void addCall(long startNs) {
+      lastStartNs = startNs;
       if (count++ == 0) {
         firstStartNs = startNs;
       }
@@ -39,6 +42,7 @@ final class StallDetector {
 
   private final DistinctStreams monitoredStreams = new DistinctStreams();
   private final LatencyEstimate latency = new LatencyEstimate();
+  private long lastStartNs;
 
   /** Returns whether new calls should wait for a reply, or for the unanswered ones to time out. */
   boolean isStalled(long nowNs) {
@@ -53,12 +57,24 @@ final class StallDetector {
     return calls != null && isOverdue(calls, nowNs);
   }
 
+  /** While {@link #isStalled}: returns when one call may test whether the others are only lost. */
+  long getProbeNs() {
+    return ScopeHealth.getNextSendProbeNs(monitoredCalls.firstStartNs, lastStartNs);
+  }
+
+  /** Like {@link #getProbeNs}, while {@link #isTargetStalled}. */
+  long getTargetProbeNs(String target) {
+    UnansweredCalls calls = Objects.requireNonNull(callsByTarget.get(target));
+    return ScopeHealth.getNextSendProbeNs(calls.firstStartNs, calls.lastStartNs);
+  }
+
   /**
    * Returns whether {@code target} has enough unanswered calls to stall.
    *
    * @param monitored whether the call also counts for {@link #isStalled}
    */
   boolean recordStart(String stream, String target, boolean monitored, long nowNs) {
+    lastStartNs = nowNs;
     if (monitored) {
       if (monitoredCalls.count == 0) {
         monitoredTargets.clear();

@@ -122,6 +122,39 @@ class ProviderFaultTest extends SchedulingFixture {
   }
 
   @ParameterizedTest
+  @CsvSource({"0,''", "200,''", "0,acme", "200,acme"})
+  void stalledScopeGetsAProbeBeforeItsCallsTimeOut(int rate, String account) {
+    startCluster(1, (rate == 0 ? createProvider() : createProvider(rate)).setCallTimeoutMs(120_000));
+    lanes.provider =
+        request -> request.stream().startsWith("lost") ? new Reply(EVIDENCE_KIND_UNKNOWN, 120) : APPLIED;
+    addLanes("first", 20, account);
+    time.runFor(1);
+    addLanes("lost", 8, account);
+    time.runFor(1.5);
+
+    addLanes("healthy", 10, account);
+
+    assertThat(runFor(15).countCalls(EVIDENCE_KIND_APPLIED)).isEqualTo(10);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 200})
+  void earlierSlowCallDoesNotHoldBackTheProbeAfterARefusal(int rate) {
+    startCluster(3, (rate == 0 ? createProvider() : createProvider(rate)).setCallTimeoutMs(120_000));
+    lanes.provider = request -> new Reply(EVIDENCE_KIND_APPLIED, 100);
+    lanes.addLane(1, "slow");
+    time.runFor(1);
+    lanes.provider = request -> new Reply(EVIDENCE_KIND_MISCONFIGURED, 0.01);
+    addLanes("refused", 1, "");
+    time.runFor(0.1);
+    lanes.provider = request -> APPLIED;
+
+    addLanes("healthy", 10, "");
+
+    assertThat(runFor(15).countCalls(EVIDENCE_KIND_APPLIED)).isGreaterThanOrEqualTo(10);
+  }
+
+  @ParameterizedTest
   @ValueSource(doubles = {0.01, 10})
   void oneStreamWithManyFailingTargetsOpensNoBreakerForOthers(double failureSeconds) {
     startCluster(1, createProvider(200));
@@ -483,5 +516,13 @@ class ProviderFaultTest extends SchedulingFixture {
     cluster.setProvider(provider.setVersion(2).putSettings("success", "corrected").build());
     time.runFor(10);
     assertThat(backlog).allMatch(lane -> lane.remainingCount == 0);
+  }
+
+  private void addLanes(String prefix, int count, String account) {
+    for (int index = 0; index < count; index++) {
+      Lane lane = lanes.addLane(0, prefix + index);
+      lane.account = account;
+      lane.target = lane.stream;
+    }
   }
 }
