@@ -41,7 +41,24 @@ final class PausablePermits implements PermitSource {
 
   @Override
   public RefusalLog getRefusalLog() {
-    throw new IllegalStateException("reply: a FakeProvider never answers REFUSED");
+    // A test scripts each reply, so other work's success must not end its obligation.
+    return new RefusalLog() {
+      @Override
+      public void recordFirstRefusal(Scope scope) {}
+
+      @Override
+      public long getFirstRefusalCount(Scope scope) {
+        return 0;
+      }
+
+      @Override
+      public void recordRecovery(Scope scope) {}
+
+      @Override
+      public boolean acceptsOtherWork(Scope scope, long ageNs, long replyAgeNs) {
+        return false;
+      }
+    };
   }
 
   void grantPermits() {

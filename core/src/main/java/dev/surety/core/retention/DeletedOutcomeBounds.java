@@ -9,6 +9,7 @@ import dev.surety.protocol.RetentionState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.SortedMap;
 import java.util.TreeMap;
 
 /**
@@ -47,7 +48,7 @@ public final class DeletedOutcomeBounds {
   /** A rule's bound outlasts the rule, since a chunk can be deleted long after its outcomes. */
   static void addRules(RetentionState.Builder next, List<RetentionRule> rules) {
     List<DeletedOutcomes> old = next.getDeletedOutcomesList();
-    TreeMap<String, DeletedOutcomes> bounds =
+    SortedMap<String, DeletedOutcomes> bounds =
         indexBounds(old.size() < MAX_BOUND_COUNT ? old : List.of());
     // A new prefix inherits the bound that had its streams, and a dropped one passes its own on.
     for (RetentionRule rule : rules) {
@@ -61,7 +62,7 @@ public final class DeletedOutcomeBounds {
 
   static void addChunk(
       PartitionState state, RetentionState.Builder next, OutcomeChunkOrBuilder chunk) {
-    TreeMap<String, DeletedOutcomes> bounds = indexBounds(next.getDeletedOutcomesList());
+    SortedMap<String, DeletedOutcomes> bounds = indexBounds(next.getDeletedOutcomesList());
     for (int index = 0; index < chunk.getStreamsCount(); index++) {
       long expiryMs = OutcomeTrims.getExpiryMs(state, chunk, index);
       if (expiryMs > 0) { // An erased stream has no trim, and the feed omits it.
@@ -72,14 +73,14 @@ public final class DeletedOutcomeBounds {
     next.clearDeletedOutcomes().addAllDeletedOutcomes(bounds.values());
   }
 
-  private static TreeMap<String, DeletedOutcomes> indexBounds(List<DeletedOutcomes> bounds) {
+  private static SortedMap<String, DeletedOutcomes> indexBounds(List<DeletedOutcomes> bounds) {
     var boundsByPrefix = new TreeMap<String, DeletedOutcomes>();
     bounds.forEach(bound -> boundsByPrefix.put(bound.getPrefix(), bound));
     return boundsByPrefix;
   }
 
   private static void raiseBound(
-      TreeMap<String, DeletedOutcomes> bounds, String name, long timeMs, long expiryMs) {
+      SortedMap<String, DeletedOutcomes> bounds, String name, long timeMs, long expiryMs) {
     DeletedOutcomes bound = selectBound(bounds.values(), name);
     bounds.put(
         bound.getPrefix(),

@@ -83,7 +83,9 @@ final class Scope extends TimerQueue.Element {
   private int unstartedCount;
   private int inFlightCount;
 
-  /** The calls in flight that have started during the fault that began at {@link #probedFaultNs}. */
+  /**
+   * The calls in flight that have started during the fault that began at {@link #probedFaultNs}.
+   */
   private int runningProbeCount;
 
   private long probedFaultNs = Timing.DISTANT_PAST;
@@ -270,7 +272,8 @@ final class Scope extends TimerQueue.Element {
     if (isSuspended(nowNs)) {
       return 0;
     }
-    int headroom = isStalled(nowNs) ? Math.clamp(1 - unstartedCount, 0, getHeadroom()) : getHeadroom();
+    int headroom =
+        isStalled(nowNs) ? Math.clamp(1 - unstartedCount, 0, getHeadroom()) : getHeadroom();
     return needsTokens() ? Math.min(headroom, leaseValid ? dueTokenCount : 0) : headroom;
   }
 

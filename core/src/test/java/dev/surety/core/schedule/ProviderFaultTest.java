@@ -124,9 +124,11 @@ class ProviderFaultTest extends SchedulingFixture {
   @ParameterizedTest
   @CsvSource({"0,''", "200,''", "0,acme", "200,acme"})
   void stalledScopeGetsAProbeBeforeItsCallsTimeOut(int rate, String account) {
-    startCluster(1, (rate == 0 ? createProvider() : createProvider(rate)).setCallTimeoutMs(120_000));
+    startCluster(
+        1, (rate == 0 ? createProvider() : createProvider(rate)).setCallTimeoutMs(120_000));
     lanes.provider =
-        request -> request.stream().startsWith("lost") ? new Reply(EVIDENCE_KIND_UNKNOWN, 120) : APPLIED;
+        request ->
+            request.stream().startsWith("lost") ? new Reply(EVIDENCE_KIND_UNKNOWN, 120) : APPLIED;
     addLanes("first", 20, account);
     time.runFor(1);
     addLanes("lost", 8, account);
@@ -140,7 +142,8 @@ class ProviderFaultTest extends SchedulingFixture {
   @ParameterizedTest
   @ValueSource(ints = {0, 200})
   void earlierSlowCallDoesNotHoldBackTheProbeAfterARefusal(int rate) {
-    startCluster(3, (rate == 0 ? createProvider() : createProvider(rate)).setCallTimeoutMs(120_000));
+    startCluster(
+        3, (rate == 0 ? createProvider() : createProvider(rate)).setCallTimeoutMs(120_000));
     lanes.provider = request -> new Reply(EVIDENCE_KIND_APPLIED, 100);
     lanes.addLane(1, "slow");
     time.runFor(1);
