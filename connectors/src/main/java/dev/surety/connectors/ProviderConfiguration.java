@@ -1,6 +1,5 @@
 package dev.surety.connectors;
 
-import dev.surety.core.effect.Contracts;
 import dev.surety.core.effect.ReplyDeclarations;
 import dev.surety.core.effect.Resolvers;
 import dev.surety.protocol.AccountDefinition;
@@ -225,13 +224,7 @@ public final class ProviderConfiguration {
       throw new ConfigurationException(
           "the connector " + connector.getName() + " cannot be repeatable");
     }
-    dev.surety.protocol.Contract contract = ContractMessages.toMessage(declared);
-    if (contract.getEnforcesDeadline() && !Contracts.offersEvidence(contract)) {
-      throw new ConfigurationException(
-          "enforces_deadline requires key_retention, lookup_lag or abort. Without them, no call"
-              + " can use the deadline to end a doubt, so leave it out");
-    }
-    return contract;
+    return ContractMessages.toMessage(declared);
   }
 
   private static void validateContract(

@@ -1,20 +1,30 @@
 package dev.surety.connectors;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.surety.core.effect.ReplyDeclarations;
 import dev.surety.sdk.connector.Call;
 import dev.surety.sdk.connector.Connector;
 import dev.surety.sdk.connector.Contract;
 import dev.surety.sdk.connector.ProviderRequest;
 import dev.surety.sdk.connector.Setting;
+import java.net.URLDecoder;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * Decides whether other settings can continue an obligation. A repin confirms only the account. A
  * provider may not recognize a request that has changed, and a lookup for it may miss the first.
  */
 final class RepinCheck {
+  private static final Pattern PERCENT_ESCAPES = Pattern.compile("(?:%\\p{XDigit}{2})++");
+
   private RepinCheck() {}
 
   /**
@@ -45,18 +55,53 @@ final class RepinCheck {
     if (!pinned.getBody().equals(request.getBody())) {
       return "they change the body of its request";
     }
-    Map<String, String> headers = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
-    headers.putAll(request.getHeaders());
-    String notAfterMs = Long.toString(call.notAfterMs().orElse(Long.MIN_VALUE));
-    return pinned.getHeaders().entrySet().stream()
-        .filter(
-            header ->
-                header.getValue().contains(call.idempotencyKey())
-                    || header.getValue().contains(notAfterMs))
-        .filter(header -> !header.getValue().equals(headers.get(header.getKey())))
-        .map(header -> "they change the header " + header.getKey() + " of its request")
-        .findFirst()
+    return findChangedHeader(connector, call, pinned, request)
+        .or(() -> findChangedHeader(connector, call, request, pinned))
+        .map(name -> "they change the header " + name + " of its request")
         .orElse("");
+  }
+
+  /** Returns a header of {@code first} with a value of the obligation that {@code second} lacks. */
+  private static Optional<String> findChangedHeader(
+      Connector connector, Call call, ProviderRequest first, ProviderRequest second) {
+    Map<String, String> others = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    others.putAll(second.getHeaders());
+    return first.getHeaders().entrySet().stream()
+        .filter(header -> !header.getValue().equals(others.get(header.getKey())))
+        .filter(header -> hasObligationValue(connector, call, header.getValue()))
+        .map(Map.Entry::getKey)
+        .findFirst();
+  }
+
+  private static boolean hasObligationValue(Connector connector, Call call, String headerValue) {
+    String text = headerValue;
+    for (Setting setting : connector.getSettings()) {
+      if (setting.secret() && call.settings().containsKey(setting.name())) {
+        text = text.replace(call.getSetting(setting.name()), " ");
+      }
+    }
+    String decoded =
+        PERCENT_ESCAPES
+            .matcher(text)
+            .replaceAll(
+                escapes -> Matcher.quoteReplacement(URLDecoder.decode(escapes.group(), UTF_8)));
+    String notAfterMs = Long.toString(call.notAfterMs().orElse(Long.MIN_VALUE));
+    return text.contains(call.idempotencyKey())
+        || Stream.concat(
+                Stream.of(notAfterMs, call.target(), call.stream()),
+                streamValues(call.parsePayload()))
+            .filter(value -> !value.isEmpty() && decoded.contains(value))
+            .anyMatch(
+                value ->
+                    Pattern.compile("(?<!\\p{Alnum})" + Pattern.quote(value) + "(?!\\p{Alnum})")
+                        .matcher(decoded)
+                        .find());
+  }
+
+  private static Stream<String> streamValues(JsonNode node) {
+    return node.isContainerNode()
+        ? node.valueStream().flatMap(RepinCheck::streamValues)
+        : Stream.of(node.asText());
   }
 
   private static ProviderRequest buildRequest(Connector connector, Call call) {

@@ -129,6 +129,7 @@ class RestConnectorTest {
           200 | {"ok":false,"a":1,"a":2}        | UNKNOWN       |
           200 | Warning: {"ok":false}           | UNKNOWN       |
           200 | ''                              | APPLIED       |
+          200 | OK                              | APPLIED       |
           422 | <html>                          | INVALID       |
           201 | {"state":"applied"}             | UNKNOWN       |
           402 | {"state":"declined"}            | REFUSED       |
@@ -206,8 +207,7 @@ class RestConnectorTest {
           $LOOKUPS | $POST, lookup: {path: /a, success: {statuses: [200]}, absent: {statuses: [404]}} | has to name the effect
           $LOOKUPS | $POST, lookup: {path: '/{target}', success: {statuses: [200]}} | default.lookup.absent: is required
           $LIFETIME, abort: true | $POST | requires an abort
-          $LIFETIME, enforces_deadline: true | $POST | enforces_deadline requires key_retention, lookup_lag or abort
-          $LIFETIME, enforces_deadline: true, key_retention: 1h | $POST, idempotent: true | enforces_deadline requires {not_after_ms}
+          $LIFETIME, enforces_deadline: true | $POST | enforces_deadline requires {not_after_ms}
           $LIFETIME | $POST, pending: {statuses: [202]} | pending requires a lookup
           $LIFETIME | $POST, declined: {statuses: [402], final_for_key: true} | final_for_key requires key_retention
           repeatable: true | $POST | repeatable requires request_lifetime
@@ -334,6 +334,7 @@ class RestConnectorTest {
           /id | Warning {"id":"a"}     | true  | ''
           ''  | [1,2,NaN]              | true  | ''
           ''  | {"score":NaN}          | true  | ''
+          ''  | {"a":1} {"a":2}        | false | "{\\"a\\":1} {\\"a\\":2}"
           ''  | [OK] sent              | false | "[OK] sent"
           """)
   void marksAResultThatIsNotTheDeclaredOne(
@@ -391,6 +392,8 @@ class RestConnectorTest {
           path: /a, idempotency_key: {header: k}, headers: {V: '2'} | ''
           path: /a, idempotency_key: {header: Other}                | they change the header K of its request
           path: /a, idempotency_key: {field: /key}                  | they change the body of its request
+          path: /a, idempotency_key: {header: K}, headers: {A: '{key}'} | they change the header A of its request
+          path: /a, idempotency_key: {header: K}, headers: {A: '{payload.a}'} | they change the header A of its request
           path: /a, idempotent: true                                | they change the header K of its request
           path: /b, idempotency_key: {header: K}                    | they change the method or the path of its request
           """)
@@ -422,7 +425,7 @@ class RestConnectorTest {
   void readsTheFieldsBesideLongArrays(int arrayCount, int numberCount) {
     configure(
         "method: POST, path: /a, success: {pointer: /ok, values: [true]}, result: /id,"
-            + " declined: {pointer: /error, exists: true}");
+            + " declined: {pointer: /error/code, exists: true}");
     String array = "[" + "0.25,".repeat(numberCount) + "1]";
     String fields =
         IntStream.range(0, arrayCount)
@@ -430,7 +433,10 @@ class RestConnectorTest {
             .collect(Collectors.joining(","));
 
     Evidence evidence =
-        fixture.runCall(CALL_KIND_SEND, 200, "{\"data\":[{" + fields + "}],\"ok\":true,\"id\":7}");
+        fixture.runCall(
+            CALL_KIND_SEND,
+            200,
+            "{\"data\":[{" + fields + "}],\"error\":null,\"ok\":true,\"id\":7}");
 
     assertThat(getKindName(evidence)).isEqualTo("APPLIED");
     assertThat(evidence.getResultJson().toStringUtf8()).isEqualTo("7");

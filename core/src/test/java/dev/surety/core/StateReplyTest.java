@@ -3,6 +3,7 @@ package dev.surety.core;
 import static dev.surety.protocol.CallKind.CALL_KIND_SEND;
 import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_APPLIED;
 import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_MISCONFIGURED;
+import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_PENDING;
 import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_UNKNOWN;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -119,6 +120,34 @@ class StateReplyTest extends EffectTestBase {
     }
 
     assertThat(getState("s")).isEqualTo(expectedState);
+  }
+
+  @Test
+  void pendingStateDoesNotShowThatTheRequestHasArrived() {
+    startPartition(LOOKUP, EVIDENCE_KIND_UNKNOWN, EVIDENCE_KIND_PENDING);
+    fixture.replyTemplate = call -> STATE;
+    recordObligation("s");
+    advanceSeconds(7);
+    setReplies(EVIDENCE_KIND_APPLIED, EVIDENCE_KIND_APPLIED);
+    advanceSeconds(5);
+    assertThat(getState("s")).isEqualTo(FULFILLED);
+
+    fixture.append("s", PartitionFixture.createEvent("second", "s"));
+
+    assertThat(countCalls(CALL_KIND_SEND)).isOne();
+  }
+
+  @Test
+  void declinedStateCountsOnlyAfterTheLapse() {
+    startPartition(LOOKUP, EVIDENCE_KIND_UNKNOWN, EvidenceKind.EVIDENCE_KIND_DECLINED);
+    fixture.replyTemplate = call -> STATE;
+    recordObligation("s");
+
+    advanceSeconds(14);
+    assertThat(getState("s")).isEqualTo("in_doubt");
+
+    advanceSeconds(2);
+    assertThat(getState("s")).isEqualTo("failed/declined");
   }
 
   private String getSettingsId(String stream) {

@@ -48,6 +48,10 @@ public final class HttpReplies {
       return false;
     }
     String text = response.getBody().stripLeading();
+    if (isJsonSequence(text)
+        || response.getHeader("Content-Type").orElse("").startsWith("text/csv")) {
+      return response.isPruned();
+    }
     return JSON_CONTAINER.matcher(text).lookingAt()
         || (response.getHeader("Content-Type").orElse("").contains("json") && text.contains("{\""));
   }
@@ -61,7 +65,35 @@ public final class HttpReplies {
     if (!response.isPruned() || !node.at(pointer).isMissingNode()) {
       return false;
     }
-    return !node.isObject() || node.has(pointer.getMatchingProperty());
+    JsonPointer ancestor = pointer.head();
+    while (node.at(ancestor).isMissingNode()) {
+      ancestor = ancestor.head();
+    }
+    // Pruning leaves at least one value in an array or object, and every field of the root.
+    JsonNode container = node.at(ancestor);
+    if (ancestor.matches()) {
+      return container.isArray() && pointer.mayMatchElement();
+    }
+    return container.isContainerNode() && !container.isEmpty();
+  }
+
+  /** Whether the body is whole, and is text in which no JSON document can start. */
+  public static boolean isPlainText(ProviderResponse response) {
+    return !response.isPruned()
+        && response.getBody().chars().noneMatch(next -> next == '{' || next == '[');
+  }
+
+  /** Whether {@code text} is several complete JSON values, as in JSON Lines. */
+  private static boolean isJsonSequence(String text) {
+    int valueCount = 0;
+    try (JsonParser parser = JSON.createParser(text)) {
+      for (; parser.nextToken() != null; valueCount++) {
+        parser.skipChildren();
+      }
+      return valueCount > 1;
+    } catch (IOException e) {
+      return false;
+    }
   }
 
   public static void validateThrottleScope(String value) {

@@ -80,7 +80,7 @@ record ReplyTable(List<ReplyRule> rules, Optional<JsonPointer> result, boolean a
             .filter(other -> other.meaning() != rule.meaning() && other.isUndecidable(response))
             .filter(other -> !isImpliedBy(rule, other))
             .toList();
-    if (!undecidable.isEmpty()) {
+    if (!undecidable.isEmpty() && !(answersSend && HttpReplies.isPlainText(response))) {
       return createUnproven(
           "The body is not strict JSON, or is too large, for the rules", undecidable, response);
     }

@@ -194,7 +194,9 @@ public final class EffectRules {
    * key, one of them could take effect again after the next obligation's request.
    */
   public static boolean holdsLane(OpenObligation settled, Contract contract, Outcome outcome) {
-    if (settled.getFulfilledByState() && isAcceptanceConfirmed(settled)) {
+    if (settled.getFulfilledByState()
+        && isAcceptanceConfirmed(settled)
+        && hasAcknowledgedSend(settled)) {
       // One request has arrived, although its attempt has stayed open.
       return settled.getHistory().getAttemptsList().stream().filter(Attempt::getOpen).count() > 1;
     }
@@ -267,19 +269,20 @@ public final class EffectRules {
     }
     AttemptHistory history = obligation.getHistory();
     List<Evidence> replies = history.getEvidenceList();
-    // Below feature version 4, only the listed evidence shows what has accepted an obligation.
-    boolean isUnconfirmed =
-        obligation.getAcceptanceUnconfirmed()
-            || replies.reversed().stream()
-                .filter(reply -> reply.getKind() == EvidenceKind.EVIDENCE_KIND_PENDING)
-                .findFirst()
-                .filter(reply -> reply.getAcknowledged() && !reply.getUnconfirmed())
-                .isPresent();
-    return isUnconfirmed
+    return (obligation.getAcceptanceUnconfirmed() || listsUnconfirmedAcceptance(obligation))
         && !replies.isEmpty()
         && replies.getLast().getKind() == EvidenceKind.EVIDENCE_KIND_ABSENT
         && now.earliestMs() - history.getAttemptsList().getLast().getStartedAtMs()
             >= contract.getLookupLagMs();
+  }
+
+  /** Below feature version 4, only the listed evidence shows what has accepted an obligation. */
+  static boolean listsUnconfirmedAcceptance(OpenObligation obligation) {
+    return obligation.getHistory().getEvidenceList().reversed().stream()
+        .filter(reply -> reply.getKind() == EvidenceKind.EVIDENCE_KIND_PENDING)
+        .findFirst()
+        .filter(reply -> reply.getAcknowledged() && !reply.getUnconfirmed())
+        .isPresent();
   }
 
   /** A resend would get the same reply. */

@@ -114,6 +114,9 @@ public final class EvidenceRules {
                 evidence.getAttemptNumber(),
                 attempt -> attempt.setCallClosed(true).setOpen(staysOpen).clearStoppedForMs())
             : obligation;
+    if (mayShowEarlierDenial(obligation, contract, evidence)) {
+      return keepOpen(obligation);
+    }
     if (declinesOnlyItsAttempt(contract, evidence)) {
       return awaited
           ? applyRejection(answered, Cause.CAUSE_DECLINED, evidence)
@@ -258,6 +261,19 @@ public final class EvidenceRules {
     return keepOpen(obligation);
   }
 
+  /** Until its request has lapsed, the state of a resource can be that of other work. */
+  private static boolean mayShowEarlierDenial(
+      OpenObligation obligation, Contract contract, Evidence evidence) {
+    return evidence.getReportsState()
+        && evidence.getCallKind() == CallKind.CALL_KIND_LOOKUP
+        && (evidence.getKind() == EvidenceKind.EVIDENCE_KIND_DECLINED
+            || evidence.getKind() == EvidenceKind.EVIDENCE_KIND_ABORTED)
+        && contract.hasRequestLifetimeMs()
+        && !(EffectRules.isAcceptanceConfirmed(obligation)
+            && EffectRules.hasAcknowledgedSend(obligation))
+        && !Attempts.haveLapsed(obligation, evidence.getLapsedAttemptNumbersList());
+  }
+
   /** A repeatable provider decides each request by itself. */
   private static boolean declinesOnlyItsAttempt(Contract contract, Evidence evidence) {
     return (evidence.getKind() == EvidenceKind.EVIDENCE_KIND_DECLINED
@@ -320,7 +336,9 @@ public final class EvidenceRules {
 
   private static OpenObligation markAccepted(OpenObligation obligation, Evidence evidence) {
     OpenObligation.Builder result = obligation.toBuilder().setAccepted(true);
-    if (!obligation.getAccepted() || !evidence.getAcknowledged()) {
+    if (!obligation.getAccepted()
+        || !evidence.getAcknowledged()
+        || (evidence.getUnconfirmed() && EffectRules.listsUnconfirmedAcceptance(obligation))) {
       result.setAcceptanceUnconfirmed(evidence.getUnconfirmed());
     }
     if (obligation.getHandle().isEmpty()) {

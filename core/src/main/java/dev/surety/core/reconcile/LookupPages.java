@@ -69,6 +69,7 @@ final class LookupPages {
     }
     return reply.getKind() == EvidenceKind.EVIDENCE_KIND_ABSENT
             || reply.getKind() == EvidenceKind.EVIDENCE_KIND_UNTRACEABLE
+            || (reply.getReportsState() && !hasNextPage(reply))
         ? lookup.getLapsedAttemptNumbersList()
         : List.of();
   }
