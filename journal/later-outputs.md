@@ -21,7 +21,7 @@ The leader therefore searches backwards, in pages, and keeps its progress in the
 
 Writing the simulation's processors (`InvoicingProcessors`) showed two more cases.
 
-**The outcome of a later obligation.** Event 1 is skipped, and its duplicate, event 2, is cancelled. The rerun charges at event 1, and records nothing for event 2. The outcome of event 2 was not replaced, so the processor retried it. Now such an outcome is replaced too once an earlier event has been rerun. If the request leaves event 2 out, event 1 is refused.
+**The outcome of a later obligation.** Event 1 is skipped, and its duplicate, event 2, is cancelled. The rerun charges at event 1, and records nothing for event 2. The outcome of event 2 was not replaced, so the processor retried it. Now a rerun replaces the old obligations even if it records none. If the request leaves event 2 out, event 1 is refused.
 
 That leaves a window. If a request is interrupted, or another version ends the rerun, between those two events, the outcome is delivered. The manual says to repeat the request before the resume. Closing it would take one commit for all events of a stream.
 

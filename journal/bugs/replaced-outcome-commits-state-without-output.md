@@ -10,4 +10,4 @@
 
 **Test.** `LaterOutputTest.anotherProcessorCommitsNoCallForAReplacedOutcome` and `rebuildIncludesAnOutcomeThatWasReceivedBeforeItsReplacement`. The simulation and the audit allow an observer to lack only such outcomes.
 
-**Cost.** New fields, from feature version 4. An outcome that an earlier release replaced is omitted from every later rebuild, because nothing records who had received it.
+**Cost.** New fields, from feature version 4. An outcome that an earlier release replaced is omitted only at its first delivery, because nothing records who had received it.

@@ -28,7 +28,9 @@ class DroppedStateTest extends BuildTestBase {
           k; {"a":1,"fee":true}; k; {"a":1}; 4; true
           k; [{"a":{"fee":1}}]; k; [{"a":{},"fee":1}]; 4; true
           k; {"a":1}; k; {"a":2,"b":3}; 4; false
-          k; [{"a":1},{"a":2}]; k; [{"a":3}]; 4; false
+          k; [{"a":1},{"a":2}]; k; [{"a":3},{"a":4}]; 4; false
+          k; [{"a":1},{"a":2}]; k; [{"a":1}]; 4; true
+          k; {"ids":["fee"]}; k; {"ids":["plan"]}; 4; true
           """)
   void nextBuildIsParkedIfARerunHasDroppedAKeyOrAField(
       String key, String value, String newKey, String newValue, int nextVersion, boolean parks) {

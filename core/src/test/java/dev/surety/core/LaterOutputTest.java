@@ -5,6 +5,7 @@ import static dev.surety.protocol.BulkAction.BULK_ACTION_CANCEL;
 import static dev.surety.protocol.BulkAction.BULK_ACTION_RERUN;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.surety.protocol.BulkAction;
 import dev.surety.protocol.BulkRequest;
 import dev.surety.protocol.ClusterConfiguration;
 import dev.surety.protocol.Event;
@@ -404,6 +405,104 @@ class LaterOutputTest extends OperatorTestBase {
 
     assertThat(deliveredIds).containsExactly("order1", "renewal1");
     assertThat(listCalledTargets()).containsExactly("order1");
+  }
+
+  @Test
+  void rerunWithoutObligationsReplacesTheOldOnes() {
+    fixture.permitsAvailable = false;
+    processEvents("order1");
+    runAction(BULK_ACTION_CANCEL);
+
+    runAction(BULK_ACTION_RERUN);
+    processWithoutOutput();
+
+    assertThat(fixture.getObligation(STREAM, 1).getReplacedByRerun()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void cancellationFollowsUpAnOutcome(boolean cancelsTimer) {
+    deployVersion(1, "order", "other", OUTCOME_TYPE);
+    fixture.provider = call -> EvidenceKind.EVIDENCE_KIND_DECLINED;
+    code =
+        (event, output) -> {
+          if (event.getType().equals("other")) {
+            addOutput("timer", event, output);
+            output.addObligations(
+                createObligation("ship").setSupersedeKey("k").setNotBeforeMs(FAR_FUTURE_MS));
+          } else if (event.getType().equals("order")) {
+            recordCharge(event, output);
+          } else if (cancelsTimer) {
+            output.addTimerChangesBuilder().setName("renew");
+          } else {
+            output.addCancelledSupersedeKeys("k");
+          }
+        };
+    processEvents("other1");
+    selector.setSinceMs(fixture.getWallMs());
+    processEvents("order1");
+
+    assertThat(runAction(BULK_ACTION_RERUN)).startsWith("followed_up");
+  }
+
+  @Test
+  void refusesAnEventBeforeTheDeclinedChargeOfAnEarlierTimer() {
+    deployVersion(1, "order", "other", OUTCOME_TYPE);
+    fixture.provider = call -> EvidenceKind.EVIDENCE_KIND_DECLINED;
+    code =
+        (event, output) -> {
+          if (event.getType().equals("other")) {
+            output.addTimerChangesBuilder().setName("t").setDueAtMs(fixture.getWallMs() + 30_000);
+          } else if (!event.getType().equals(OUTCOME_TYPE)) {
+            recordCharge(event, output);
+          }
+        };
+    processEvents("other1", "order1");
+    fixture.advanceTime(Duration.ofSeconds(30));
+    runWorker();
+
+    assertThat(runAction(BULK_ACTION_RERUN)).containsOnly("later_output");
+  }
+
+  @Test
+  void restoredTimerIsALaterOutput() {
+    processWithoutOutput("order1");
+    code = (event, output) -> addOutput("timer", event, output);
+    runAction(BULK_ACTION_RERUN);
+    runWorker();
+    assertThat(runAction(BulkAction.BULK_ACTION_RESTORE_TIMERS)).containsExactly("");
+    deployVersion(2, "order", "other");
+
+    assertThat(runAction(BULK_ACTION_RERUN)).containsExactly("later_output");
+  }
+
+  @Test
+  void listsTheBacklogOfAnAddedTypeAsBehind() {
+    failsEvent = event -> true;
+    processEvents("order1", "renewal1");
+    deployVersion(2, "order", "renewal");
+
+    assertThat(runAction(BULK_ACTION_RERUN)).containsExactly("behind");
+  }
+
+  @Test
+  void rebuildIncludesAnOutcomeThatWasReplacedBeforeFeatureVersion4() {
+    fixture.configure(next -> next.setFeatureVersion(3));
+    fixture.clearStore();
+    fixture.restart();
+    addReceiver();
+    fixture.permitsAvailable = false;
+    processEvents("order1");
+    runAction(BULK_ACTION_CANCEL);
+    processWithoutOutput();
+    runAction(BULK_ACTION_RERUN);
+    runWorker();
+    fixture.configure(next -> next.setFeatureVersion(FeatureVersions.LATEST));
+    deliveredIds.clear();
+
+    rebuildReceiver();
+
+    assertThat(deliveredIds).singleElement().asString().startsWith("settled-");
   }
 
   private static void addOutput(String kind, Event event, EventOutput.Builder output) {

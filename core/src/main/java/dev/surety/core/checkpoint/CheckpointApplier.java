@@ -208,7 +208,7 @@ public final class CheckpointApplier {
     long sourceTimeMs = RecordEvents.getTimeMs(source);
     TraceContext trace = EventOutputs.getOutputTrace(stream, commit, output, source);
 
-    ReplacedOutcomes.recordFollowUp(stream, source, output);
+    ReplacedOutcomes.recordFollowUp(stream, processorId, source, output);
     IndirectOutputs.recordFirstRun(stream, processorId, output);
     for (String key : output.getCancelledSupersedeKeysList()) {
       ObligationWriter.cancelByKey(stream, processorId, key);

@@ -2,6 +2,7 @@ package dev.surety.core.processor;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonStreamContext;
 import com.fasterxml.jackson.core.JsonToken;
 import dev.surety.protocol.StateEntry;
 import java.io.IOException;
@@ -12,7 +13,8 @@ import java.util.Set;
 
 /**
  * Hashes each key of a state, and the path to each field of its values. The elements of an array
- * share their paths. The hashes are stored, so they can never change.
+ * share their paths. An array is often a set of ids, so its length and its scalars count too. The
+ * hashes are stored, so they can never change.
  */
 final class StatePaths {
   private static final JsonFactory JSON =
@@ -33,6 +35,16 @@ final class StatePaths {
       Deque<Long> objectHashes = new ArrayDeque<>();
       try (JsonParser parser = JSON.createParser(entry.getValueJson().newInput())) {
         for (JsonToken token; hashes.size() <= maxCount && (token = parser.nextToken()) != null; ) {
+          JsonStreamContext parent =
+              token.isStructStart()
+                  ? parser.getParsingContext().getParent()
+                  : parser.getParsingContext();
+          if (parent.inArray() && !token.isStructEnd()) {
+            hashes.add(extendHash(pathHash, "[" + parent.getCurrentIndex()));
+            if (token.isScalarValue()) {
+              hashes.add(extendHash(pathHash, "=" + parser.getText()));
+            }
+          }
           if (token == JsonToken.START_OBJECT) {
             objectHashes.push(pathHash);
           } else if (token == JsonToken.END_OBJECT) {

@@ -6,6 +6,7 @@ import dev.surety.core.state.CommandResult;
 import dev.surety.core.state.StreamWriter;
 import dev.surety.core.state.Table;
 import dev.surety.core.store.Key;
+import dev.surety.protocol.Checkpoint;
 import dev.surety.protocol.FireTimer;
 import dev.surety.protocol.PendingTimer;
 import dev.surety.protocol.Rule;
@@ -149,6 +150,18 @@ public final class TimerApplier {
         stream,
         stream.keys.createKey(Table.TIMERS, reference.getProcessorId(), reference.getName()),
         timer.toBuilder().clearOverdueAtImport().build());
+    Checkpoint checkpoint = stream.findCheckpoint(reference.getProcessorId());
+    if (checkpoint != null && stream.state.isApplying(Rule.LATER_OUTPUTS)) {
+      // It is now an output of its event, which a rerun has to consider.
+      Checkpoint.Builder result = checkpoint.toBuilder();
+      result
+          .getOutputsBuilder()
+          .setIndirectSourceEndOffset(
+              Math.max(
+                  checkpoint.getOutputs().getIndirectSourceEndOffset(),
+                  timer.getOrigin().getSourceOffset() + 1));
+      stream.setCheckpoint(result);
+    }
     return true;
   }
 

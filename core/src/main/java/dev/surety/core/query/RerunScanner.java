@@ -8,6 +8,7 @@ import dev.surety.core.rerun.LaterOutputs;
 import dev.surety.core.rerun.RerunRules;
 import dev.surety.core.rerun.UnmarkedFollowUps;
 import dev.surety.core.rerun.UnmarkedIndirectOutputs;
+import dev.surety.core.state.AddedTypes;
 import dev.surety.core.state.PartitionState;
 import dev.surety.core.state.StreamKeys;
 import dev.surety.core.state.Table;
@@ -229,7 +230,7 @@ final class RerunScanner {
       }
     }
     position.setEventOffset(offset);
-    boolean isLastPage = offset >= endOffset;
+    boolean isLastPage = offset >= endOffset && refuseBacklog(keys, checkpoint);
     if (laterOutputs != null) {
       rerun
           .addAllOverrides(overrides)
@@ -244,6 +245,27 @@ final class RerunScanner {
       submitter.submitRerun(keys.getStream(), rerun, items, isLastPage);
     }
     return isLastPage;
+  }
+
+  /**
+   * Refuses the backlog's selected events that get no first run, because their type was added after
+   * them. Returns false if the page is full before the last one.
+   */
+  private boolean refuseBacklog(StreamKeys keys, @Nullable Checkpoint checkpoint) {
+    if (checkpoint == null || checkpoint.getBacklogTypesCount() == 0) {
+      return true;
+    }
+    long endOffset = checkpoint.getBacklogTypesList().getLast().getEnd();
+    long offset = Math.max(position.getEventOffset(), state.log.getFirstOffset(keys));
+    for (; offset < endOffset && !isPageFull(); offset++) {
+      StreamRecord record = readRecord(keys, offset);
+      if (isSelected(record)
+          && AddedTypes.getTreatment(checkpoint, offset, record) != AddedTypes.Treatment.RUN) {
+        page.addItemsBuilder().setStream(keys.getStream()).setOffset(offset).setRefusal("behind");
+      }
+    }
+    position.setEventOffset(offset);
+    return offset >= endOffset;
   }
 
   /** Lets the next page find the obligations of {@code event} again. */

@@ -183,6 +183,8 @@ public final class LaterOutputs {
     return !rules.isReplaced(recorded, offset)
         && ((mark != null && mark.getCompletedVersionsList().contains(version))
             || sourceOffset < stream.getFirstOffset()
+            // Such an event is refused because of its cause, even if earlier ones are not.
+            || findDirectCauseOffset(sourceOffset) != sourceOffset
             || !mayBeSelected.test(readRecord.apply(sourceOffset)));
   }
 

@@ -60,6 +60,7 @@ final class OutcomeReceivers {
    */
   static void recordReplacement(
       StreamWriter stream, ObligationRecorded recorded, ObligationSettled.Builder settled) {
+    settled.setListsProcessedEnds(true);
     for (Checkpoint receiver : listReceivers(stream, recorded)) {
       long endOffset = CheckpointPhases.getProcessedEndOffset(receiver);
       if (endOffset > recorded.getSettledOffset()) {
@@ -95,8 +96,7 @@ final class OutcomeReceivers {
     }
     StreamRecord record = stream.state.log.getStoredRecord(stream.keys, offset);
     return wasDeclared(stream.state, receiver, record)
-        && !ReplacedOutcomes.isOmitted(
-            stream.state, stream.keys, receiver.getProcessorId(), offset, record);
+        && !ReplacedOutcomes.isOmitted(stream.state, stream.keys, receiver, offset, record);
   }
 
   private static boolean wasDeclared(

@@ -51,16 +51,6 @@ public final class OutputChecks {
     stream.setCheckpoint(checkpoint);
   }
 
-  /** Whether a rerun has recorded obligations for an earlier event since those of {@code mark}. */
-  static boolean precedesRerunOfEarlierEvent(
-      StreamWriter stream, String processorId, long eventOffset, RerunMark mark) {
-    OutputPositions positions =
-        Objects.requireNonNull(stream.findCheckpoint(processorId)).getOutputs();
-    return mark.getObligationOffsetsCount() > 0
-        && positions.getRerunSourceOffset() < eventOffset
-        && positions.getRerunEndOffset() > mark.getObligationOffsetsList().getLast() + 1;
-  }
-
   /** Whether the search that allowed {@code mark} may have another result now. */
   static boolean isOutdated(
       StreamWriter stream, String processorId, long eventOffset, RerunMark mark) {

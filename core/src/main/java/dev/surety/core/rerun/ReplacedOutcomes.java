@@ -2,14 +2,19 @@ package dev.surety.core.rerun;
 
 import dev.surety.core.obligation.OutcomeResolutions;
 import dev.surety.core.obligation.WithheldIndex;
+import dev.surety.core.state.CheckpointPhases;
 import dev.surety.core.state.PartitionState;
 import dev.surety.core.state.StreamKeys;
 import dev.surety.core.state.StreamWriter;
+import dev.surety.core.state.Table;
+import dev.surety.protocol.Checkpoint;
 import dev.surety.protocol.EventOutput;
 import dev.surety.protocol.NoteKind;
 import dev.surety.protocol.ObligationRecorded;
 import dev.surety.protocol.ObligationSettled;
+import dev.surety.protocol.OffsetValue;
 import dev.surety.protocol.OutcomeKind;
+import dev.surety.protocol.PendingTimer;
 import dev.surety.protocol.Rule;
 import dev.surety.protocol.StreamRecord;
 import java.util.Objects;
@@ -52,7 +57,12 @@ public final class ReplacedOutcomes {
    * obligation's gets it only to rebuild a state that included it before the replacement.
    */
   static boolean isOmitted(
-      PartitionState state, StreamKeys keys, String processorId, long offset, StreamRecord record) {
+      PartitionState state,
+      StreamKeys keys,
+      Checkpoint checkpoint,
+      long offset,
+      StreamRecord record) {
+    String processorId = checkpoint.getProcessorId();
     if (isOutcomeOf(processorId, record)) {
       return isReplaced(state, keys, record);
     }
@@ -63,6 +73,10 @@ public final class ReplacedOutcomes {
         record.hasObligationSettled()
             ? record
             : state.log.getStoredRecord(keys, getSettledOffset(state, keys, record));
+    if (!outcome.getObligationSettled().getListsProcessedEnds()) {
+      // Before feature version 4, every other processor that passed it has received it.
+      return offset >= CheckpointPhases.getProcessedEndOffset(checkpoint);
+    }
     return outcome.getObligationSettled().getProcessedEndsList().stream()
         .noneMatch(end -> end.getProcessorId().equals(processorId) && offset < end.getOffset());
   }
@@ -83,7 +97,8 @@ public final class ReplacedOutcomes {
   }
 
   /** Marks {@code source} if it is an outcome that a rerun could replace, and has consequences. */
-  public static void recordFollowUp(StreamWriter stream, StreamRecord source, EventOutput output) {
+  public static void recordFollowUp(
+      StreamWriter stream, String processorId, StreamRecord source, EventOutput output) {
     if (hasTrimmedObligation(stream.state, stream.keys, source)) {
       return; // No rerun can replace it.
     }
@@ -98,7 +113,8 @@ public final class ReplacedOutcomes {
         && stream.state.isApplying(Rule.RERUN_TRACKING)
         && (output.getObligationsCount() > 0
             || output.getEmittedEventsCount() > 0
-            || output.getTimerChangesList().stream().anyMatch(timer -> timer.hasDueAtMs()))) {
+            || output.getTimerChangesList().stream().anyMatch(timer -> timer.hasDueAtMs())
+            || cancelsWork(stream, processorId, output))) {
       StreamRecord.Builder record = source.toBuilder();
       record.getObligationSettledBuilder().setFollowedUp(true);
       stream.replaceRecord(settledOffset, record);
@@ -124,6 +140,17 @@ public final class ReplacedOutcomes {
       }
       offset = recorded.getResubmittedAsOffset();
     }
+  }
+
+  /** Whether {@code output}, which is not applied yet, cancels an open obligation or a timer. */
+  private static boolean cancelsWork(StreamWriter stream, String processorId, EventOutput output) {
+    return stream.state.isApplying(Rule.LATER_OUTPUTS)
+        && (output.getCancelledSupersedeKeysList().stream()
+                .map(name -> stream.keys.createKey(Table.SUPERSEDE_KEYS, processorId, name))
+                .anyMatch(key -> stream.store.get(key, OffsetValue.parser()) != null)
+            || output.getTimerChangesList().stream()
+                .map(change -> stream.keys.createKey(Table.TIMERS, processorId, change.getName()))
+                .anyMatch(key -> stream.store.get(key, PendingTimer.parser()) != null));
   }
 
   /** A finding that denies the effect invites the same retry as a failed outcome. */

@@ -287,8 +287,8 @@ public final class RerunApplier {
           mark.getObligationOffsetsList()
               .forEach(replaced -> ReplacedOutcomes.replaceOutcomes(stream, replaced));
         }
-      } else if (OutputChecks.precedesRerunOfEarlierEvent(stream, processorId, offset, mark)) {
-        // That rerun may have taken over the work, which a retry of these would then repeat.
+      } else if (stream.state.isApplying(Rule.LATER_OUTPUTS)) {
+        // Another event may take over the work, which a retry of these would then repeat.
         for (long replaced : mark.getObligationOffsetsList()) {
           ReplacedOutcomes.replaceOutcomes(stream, replaced);
           result.setReplacedUntilOffset(
@@ -320,7 +320,10 @@ public final class RerunApplier {
     String keyScope = processorId + "\0rerun\0" + commit.getProcessorVersion();
     var ids = new DerivedIds(stream, keyScope, sourceOffset, source);
     ReplacedOutcomes.recordFollowUp(
-        stream, source, output.toBuilder().clearEmittedEvents().clearTimerChanges().build());
+        stream,
+        processorId,
+        source,
+        output.toBuilder().clearEmittedEvents().clearTimerChanges().build());
     for (String key : output.getCancelledSupersedeKeysList()) {
       if (!isHeldByLaterEvent(stream, processorId, key, sourceOffset)) {
         ObligationWriter.cancelByKey(stream, processorId, key);

@@ -63,7 +63,7 @@ public final class RerunSelection {
 
   /** Whether the processor does not get {@code record}, although it declares its type. */
   public boolean isOmitted(long offset, StreamRecord record) {
-    if (ReplacedOutcomes.isOmitted(state, keys, checkpoint.getProcessorId(), offset, record)
+    if (ReplacedOutcomes.isOmitted(state, keys, checkpoint, offset, record)
         || (checkpoint.getSkippedReplayOffsetsCount() > 0
             && checkpoint.getSkippedReplayOffsetsList().contains(offset)
             && !isPending(offset))
