@@ -147,6 +147,26 @@ class ArchiveBarrierTest extends EffectTestBase {
   }
 
   @Test
+  void abortOfCancelledWorkWaitsForTheArchiveOnlyUntilItsDeadline() {
+    startWithStalledArchive(
+        KEYS.toBuilder().setAbort(true).setLookupLagMs(0).build(), EVIDENCE_KIND_PENDING);
+    setReplies(EVIDENCE_KIND_PENDING, EVIDENCE_KIND_PENDING);
+    fixture.processor =
+        event -> List.of(PartitionFixture.createObligation("t").setTtlMs(15_000).build());
+    recordObligation("s");
+    fixture.uploadLog();
+    startRequest(
+        PartitionRequest.newBuilder()
+            .setStream("s")
+            .setOperator(OperatorRequest.newBuilder().setOperator("root").setCancelOffset(1)));
+
+    advanceSeconds(14);
+    assertThat(countCalls(CallKind.CALL_KIND_ABORT)).isZero();
+    advanceSeconds(2);
+    assertThat(countCalls(CallKind.CALL_KIND_ABORT)).isPositive();
+  }
+
+  @Test
   void anotherSecretNeedsAnotherReservation() {
     startWithStalledArchive(KEYS, EVIDENCE_KIND_APPLIED);
     recordObligation("s");

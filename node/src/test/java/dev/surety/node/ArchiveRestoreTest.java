@@ -416,10 +416,16 @@ class ArchiveRestoreTest {
   }
 
   /** A disable that never reached the store can have followed these disks. */
-  @Test
-  void pausesProvidersAfterARebootFromAnOutageOfTheStore() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void pausesProvidersAfterARebootFromAnOutageOfTheStore(boolean beganWithReboot) throws Exception {
     startArchived("a");
     cluster.runScript("mv ../archive ../hidden");
+    if (beganWithReboot) {
+      cluster.stopAll();
+      cluster.runScript("rm -r witnesses");
+      startNodes(new String[] {"a"});
+    }
     cluster.appendEvents("a", 12);
     cluster.waitUntil("the outage lasts", () -> listLagsMs().anyMatch(lagMs -> lagMs > 4000));
     cluster.stopAll();

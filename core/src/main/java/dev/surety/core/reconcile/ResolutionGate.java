@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.surety.core.effect.Contracts;
 import dev.surety.core.effect.EffectRules;
+import dev.surety.core.effect.PendingReplies;
 import dev.surety.core.leader.LeaderContext;
 import dev.surety.core.obligation.OutcomeResolutions;
 import dev.surety.core.state.CommandResult;
@@ -276,7 +277,13 @@ public final class ResolutionGate {
     ProviderDefinition provider = state.getCurrentProvider(settled.getProvider());
     Contract contract = provider.getContract();
     long waitMs = contract.hasRequestLifetimeMs() ? LapseClock.getWaitMs(contract) : 0;
-    long endMs = 0;
+    // No poll follows an outcome, so work that was pending counts as running for doubt_timeout.
+    boolean wasPending =
+        PendingReplies.mayStillRun(
+            OpenObligation.newBuilder().setHistory(settled.getHistory()).build(),
+            provider.getDoubtTimeoutMs(),
+            outcome.getTimeMs());
+    long endMs = wasPending ? outcome.getTimeMs() + provider.getDoubtTimeoutMs() : 0;
     for (Attempt attempt : settled.getHistory().getAttemptsList()) {
       if (attempt.getOpen()) {
         boolean hasStopped =

@@ -1,5 +1,6 @@
 package dev.surety.core.reconcile;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.surety.core.effect.Reservations;
@@ -35,6 +36,7 @@ final class SendReserver {
 
   private static final int GROWTH_FACTOR = 4;
   private static final long MAX_PERMIT_HOLD_MS = 1_000;
+  private static final long MAX_ABORT_RECHECK_MS = 10_000;
 
   enum Status {
     /** The step needs no reservation, or the archive has it. */
@@ -121,8 +123,16 @@ final class SendReserver {
     if (step == Step.ABORT
         && head.getWithdrawalCause() != Cause.CAUSE_DEADLINE
         && !(barrier.hasLease() && barrier.isArchived(head.getBarrierIndex()))) {
-      lanes.markAfterUpload(lane, head.getBarrierIndex());
-      return Status.WAITING;
+      long remainingMs =
+          head.hasExpiresAtMs()
+              ? Math.min(
+                  head.getExpiresAtMs() - context.getTimeRange().earliestMs(), MAX_ABORT_RECHECK_MS)
+              : MAX_ABORT_RECHECK_MS;
+      if (remainingMs > 0) {
+        lanes.markAfterUpload(lane, head.getBarrierIndex());
+        lanes.scheduleWake(lane, context.getMonotonicNs() + MILLISECONDS.toNanos(remainingMs));
+        return Status.WAITING;
+      }
     }
     if ((step != Step.SEND && step != Step.PREPARE) || permitsRequest(context, head)) {
       return Status.PERMITTED;

@@ -117,7 +117,7 @@ final class ArchiveController {
       return lagMs >= STALL_LAG_MS
           || !status.holdsForAllGroups(group -> group.getArchivedIndex() > 0);
     }
-    return status.metadata().getArchive().getExactFromMs() > 0
+    return status.metadata().getConfiguration().getArchive().getBarrier()
         && lagMs >= (status.errors().isEmpty() ? SILENT_STALL_LAG_MS : STALL_LAG_MS);
   }
 
