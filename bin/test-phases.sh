@@ -1,7 +1,7 @@
 # The phases of bin/test, which sets core_count and SURETY_SEED.
 
 # Each list starts with its longest phases. Every Maven module with unit tests is a phase.
-slow_phases=(processes audit repro mutants package "${sdks[@]/#/sdk-}" console console-firefox lint vendor-sdks deployment format)
+slow_phases=(processes audit mutants package "${sdks[@]/#/sdk-}" console console-firefox lint vendor-sdks deployment format repro)
 unit_phases=(node simulation raft core)
 for pom in "$repository_root"/*/pom.xml; do
   module=$(basename "${pom%/*}")
@@ -162,6 +162,14 @@ run_audit() {
   audit/run.py lifecycle --sdks python,typescript,java "${options[@]}"
 }
 
+# The scripts use the SDKs in the distribution. Ports from 12000 on belong to other tests.
+run_scripts() {
+  local language
+  for language in "${sdks[@]}"; do "sdks/$language/build" "cli/target/surety/sdks/$language"; done
+  sdks/python/install-tools
+  repro/run.py --listed --port 10000 --jobs "$((core_count > 32 ? 8 : core_count / 5 + 1))"
+}
+
 check_format() {
   local status=0
   npm run check || status=1
@@ -193,8 +201,7 @@ execute_phase() {
         org.apache.maven.plugins:maven-failsafe-plugin:3.5.4:{integration-test,verify} \
         "-Dtest.seed=$SURETY_SEED"
       ;;
-    # Ports 12000 to 15999 belong to the unit tests, and higher ones to PortRange.
-    repro) repro/run.py --port 10000 --jobs "$((core_count > 48 ? 5 : core_count / 12 + 1))" ;;
+    repro) run_scripts ;;
     console) npm run test:console ;;
     console-firefox) npm run test:console:firefox ;;
     vendor-sdks) npm run test:vendor-sdks ;;
