@@ -164,14 +164,13 @@ class ArchiveRestoreTest {
     restoreCluster("a");
 
     old.startNode("a");
-    PartitionResponse response =
-        old.runRequest(
-            "a",
-            PartitionRequest.newBuilder()
-                .setStream("late")
-                .setAppend(
-                    AppendRequest.newBuilder()
-                        .addEvents(Event.newBuilder().setId("1").setType("t"))));
+    PartitionRequest append =
+        PartitionRequest.newBuilder()
+            .setStream("late")
+            .setAppend(
+                AppendRequest.newBuilder().addEvents(Event.newBuilder().setId("1").setType("t")))
+            .build();
+    PartitionResponse response = old.getNode("a").router().routeRequest(append).join();
 
     takeFailure(old, "fenced");
     assertThat(response.hasAppend()).isFalse();

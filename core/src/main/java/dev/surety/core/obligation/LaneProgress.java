@@ -11,6 +11,7 @@ import dev.surety.protocol.ObligationRequest;
 import dev.surety.protocol.OffsetValue;
 import dev.surety.protocol.ProviderCounts;
 import dev.surety.protocol.Rule;
+import dev.surety.protocol.SentEvents;
 
 /**
  * Records the latest work of a lane that may have had an effect while earlier work is withheld. A
@@ -56,6 +57,12 @@ public final class LaneProgress {
     ProviderCounts.Builder counts = stream.state.editCounts(request.getProvider());
     if (counts.getWithheldCount() != 0 || counts.getDeniedCount() != 0) {
       return true;
+    }
+    if (SentEvents.isProvider(request.getProvider())
+        && SentPositions.findUnchecked(
+                stream.state, SentPositions.createKey(stream.keys, request.getTarget()))
+            != null) {
+      return true; // The check can still withhold earlier events.
     }
     LaneEnds lane = stream.state.findLane(stream.keys, request.getProvider(), request.getTarget());
     return lane != null

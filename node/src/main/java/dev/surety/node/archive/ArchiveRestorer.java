@@ -183,7 +183,9 @@ public final class ArchiveRestorer implements ControllerRunner.Creator, AutoClos
               ? groups.plan()
               : archive.restoreHistory(
                   requestId.toString(), until, groups.datedPlan().toByteString());
-      if (history.getParentNumber() == groups.plan().getParentNumber()) {
+      // A repeated restore plans from the history that its first try has created.
+      if (history.getParentNumber() == groups.plan().getParentNumber()
+          || history.getNumber() == groups.plan().getParentNumber()) {
         history =
             history.toBuilder().putAllMaxBaseIndexes(groups.plan().getMaxBaseIndexesMap()).build();
       }
