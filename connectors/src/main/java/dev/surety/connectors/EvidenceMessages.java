@@ -11,7 +11,6 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import dev.surety.connectors.http.HttpReplies;
 import dev.surety.core.record.AbridgedResults;
 import dev.surety.protocol.Evidence;
 import dev.surety.protocol.EvidenceKind;
@@ -132,7 +131,7 @@ final class EvidenceMessages {
       Redactor redactor) {
     JsonNode result = evidence.result();
     if (result.isMissingNode()) {
-      message.setResultAbridged(body.pruned() || HttpReplies.hasUnreadableJson(response));
+      message.setResultAbridged(body.pruned() || JsonTexts.hasUnreadableJson(response));
       return;
     }
     ByteString json = encodeResult(result, redactor, body.getMaxResultBytes(response, result));

@@ -11,6 +11,7 @@ import com.fasterxml.jackson.core.JsonPointer;
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.surety.connectors.HttpStatuses;
+import dev.surety.connectors.JsonTexts;
 import dev.surety.connectors.ParseCache;
 import dev.surety.core.effect.ReplyDeclarations;
 import dev.surety.sdk.connector.Call;
@@ -195,7 +196,7 @@ public final class HttpConnector implements Connector {
     if (isCutOff(response)) {
       return HttpReplies.createCutOff(response);
     }
-    if (response.isPruned() && HttpReplies.hasUnreadableJson(response)) {
+    if (response.isPruned() && JsonTexts.hasUnreadableJson(response)) {
       return Evidence.unknown("the connector cannot read the state in a body of this size");
     }
     return switch (state) {

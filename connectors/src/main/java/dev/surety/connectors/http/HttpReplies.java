@@ -1,11 +1,11 @@
 package dev.surety.connectors.http;
 
-import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonPointer;
 import com.fasterxml.jackson.core.io.JsonEOFException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.TextNode;
+import dev.surety.connectors.JsonTexts;
 import dev.surety.sdk.connector.Call;
 import dev.surety.sdk.connector.Evidence;
 import dev.surety.sdk.connector.InvalidSettingException;
@@ -13,7 +13,6 @@ import dev.surety.sdk.connector.ProviderResponse;
 import dev.surety.sdk.connector.Setting;
 import java.io.IOException;
 import java.util.Map;
-import java.util.regex.Pattern;
 
 /**
  * How the connectors {@code http} and {@code rest} read a response of an API that they do not know.
@@ -32,29 +31,8 @@ public final class HttpReplies {
           Evidence.Scope.TARGET,
           "provider",
           Evidence.Scope.PROVIDER);
-  private static final JsonFactory JSON =
-      JsonFactory.builder().disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES).build();
-
-  /** Text such as "[OK] sent" is no JSON. */
-  private static final Pattern JSON_CONTAINER =
-      Pattern.compile(
-          "\\{\\s*+(?:\"|$)|\\[\\s*+(?:[\\[{\"]|$|(?:-?\\d[\\d.eE+-]*+|true|false|null|NaN|-?Infinity)\\s*+(?:,|$))");
 
   private HttpReplies() {}
-
-  /** Whether the body starts as a JSON document, or is labelled as one and contains an object. */
-  public static boolean hasUnreadableJson(ProviderResponse response) {
-    if (!response.getJson().isMissingNode()) {
-      return false;
-    }
-    String text = response.getBody().stripLeading();
-    if (isJsonSequence(text)
-        || response.getHeader("Content-Type").orElse("").startsWith("text/csv")) {
-      return response.isPruned();
-    }
-    return JSON_CONTAINER.matcher(text).lookingAt()
-        || (response.getHeader("Content-Type").orElse("").contains("json") && text.contains("{\""));
-  }
 
   /** Whether the reply may have had a value at {@code pointer} that its parsed body lacks. */
   public static boolean mayHideValue(ProviderResponse response, JsonPointer pointer) {
@@ -81,19 +59,6 @@ public final class HttpReplies {
   public static boolean isPlainText(ProviderResponse response) {
     return !response.isPruned()
         && response.getBody().chars().noneMatch(next -> next == '{' || next == '[');
-  }
-
-  /** Whether {@code text} is several complete JSON values, as in JSON Lines. */
-  private static boolean isJsonSequence(String text) {
-    int valueCount = 0;
-    try (JsonParser parser = JSON.createParser(text)) {
-      for (; parser.nextToken() != null; valueCount++) {
-        parser.skipChildren();
-      }
-      return valueCount > 1;
-    } catch (IOException e) {
-      return false;
-    }
   }
 
   public static void validateThrottleScope(String value) {
@@ -136,10 +101,10 @@ public final class HttpReplies {
       return false;
     }
     String body = response.getBody().strip();
-    if (!body.startsWith("{") && !JSON_CONTAINER.matcher(body).lookingAt()) {
+    if (!body.startsWith("{") && !JsonTexts.JSON_CONTAINER.matcher(body).lookingAt()) {
       return false;
     }
-    try (JsonParser parser = JSON.createParser(body)) {
+    try (JsonParser parser = JsonTexts.JSON.createParser(body)) {
       parser.nextToken();
       parser.skipChildren();
       return false;
@@ -152,7 +117,7 @@ public final class HttpReplies {
   public static JsonNode readResult(ProviderResponse response) {
     return response.getJson().isMissingNode()
             && !response.getBody().isBlank()
-            && !hasUnreadableJson(response)
+            && !JsonTexts.hasUnreadableJson(response)
         ? TextNode.valueOf(response.getBody())
         : response.getJson();
   }
