@@ -13,6 +13,7 @@ Each file records one decision: the problem, every option with its numbers, what
 - [The independent check of 0.4.0](final-check.md)
 - [The figures of release 0.4.0](final-figures.md)
 - [Final trials of 0.4.0](final-trials.md)
+- [The groundwork of 0.5.0](groundwork-of-0-5-0.md)
 
 ## Effects and providers
 
@@ -35,6 +36,7 @@ Each file records one decision: the problem, every option with its numbers, what
 - [Resolved credentials](resolved-credentials.md)
 - [Accounts are a shared table, sent and stored as deltas](account-tables.md)
 - [A node's file changes only what it stated before](configuration-origins.md)
+- [Replies that prove less than they seemed to](replies-that-prove-less.md)
 
 ## Scheduling, fairness and overload
 
@@ -48,6 +50,7 @@ Each file records one decision: the problem, every option with its numbers, what
 - [A partition's outage stays in that partition](partition-outages.md)
 - [Pools instead of heap shares](memory-pools.md)
 - [Bounds on memory and descriptors](resource-bounds.md)
+- [Budgets of the process, and counted work](process-budgets.md)
 
 ## Processors, deploys and SDKs
 
@@ -68,6 +71,8 @@ Each file records one decision: the problem, every option with its numbers, what
 - [The TypeScript SDK](typescript-sdk.md)
 - [The Python SDK](python-sdk.md)
 - [The platform example](platform-example.md)
+- [When a rerun is safe](later-outputs.md)
+- [Values and unknown fields in three SDKs](values-in-three-sdks.md)
 
 ## API, clients and operations
 
@@ -114,6 +119,7 @@ Each file records one decision: the problem, every option with its numbers, what
 - [How long a restore takes](restore-speed.md)
 - [Retention](retention.md)
 - [Erasing a stream](erasure.md)
+- [Histories and losses](histories-and-losses.md)
 
 ## Speed
 
@@ -169,3 +175,4 @@ Each file records one decision: the problem, every option with its numbers, what
 - [Test phases and seeds](test-phases.md)
 - [Testing the lane index, account deltas, skipped lookups and the archive's guards](testing-indexes-accounts-and-archive.md)
 - [A test of the reply rules and provider files](testing-reply-rules-and-provider-files.md)
+- [Trials of 0.5.0, and the notes of its open bugs](trials-of-0-5-0/README.md)

@@ -38,7 +38,7 @@ This ran in virtual time, with `OverloadTest`'s fixture: 4,000 appends and 1,200
 | Every 8 s | 2,520 | 5.2 s | 315,615, and growing |
 
 One deploy ends. Repeated changes keep the lag control off, because each makes the whole backlog a deploy's, and that takes longer to drain than the last. The fixed window and the 5 s limit still apply.
-Ignoring a change during overload would refuse appends in a real deploy, so this is a [known issue](../docs/known-issues.md). Whether the code before this change differs was not measured.
+Ignoring a change during overload would refuse appends in a real deploy, so this is a [known issue](../README.md#known-issues). Whether the code before this change differs was not measured.
 
 ## The node's class path
 Of the jars that 0.3.0 gave a node, only the harness is gone, and that release's manual names none of its classes for a connector.

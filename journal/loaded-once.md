@@ -8,7 +8,7 @@ In 0.3.0 a provider's name was resolved only for a new connection, so traffic ne
 | The token file | The Java client and the CLI | Once, so a long `tail` failed after a rotation | At most once a second. The last token stays if the file is gone |
 | The token file | Nodes, workers, and the other two clients | Followed | |
 | The authority | A Java worker | Once | For each connection |
-| The authority | The three clients, and TypeScript and Python workers | Once | Once: a [known issue](../docs/known-issues.md). An authority lasts years |
+| The authority | The three clients, and TypeScript and Python workers | Once | Once: a [known issue](../README.md#known-issues). An authority lasts years |
 | S3 credentials in a profile | The AWS SDK | Followed. The guess was that it does not, but the test for a fix passed without it | |
 | Providers' secrets and authorities, and the addresses of providers, resolvers and S3 | Nodes | Followed | |
 | The address of a node or a collector | Peers, workers, clients and the exporter | For each new connection | Unchanged. An old address that still answers is the same node, which is as good as the new one. A collector that still accepts spans keeps getting them |

@@ -1,6 +1,6 @@
 # Leads and weak checks after the fixes of 0.3.0
 
-Model testers named these. None is reproduced on real processes unless it says so. [Known issues](../docs/known-issues.md) lists the bugs that are.
+Model testers named these. None is reproduced on real processes unless it says so. [Known issues](../README.md#known-issues) lists the bugs that are.
 
 ## Leads
 

@@ -109,7 +109,7 @@ Old and new ran alternately after the first row, with a load average of 40 to 12
 The noise exceeds the difference, so only `OverloadTest.refusesNoAppendOfABurstLateInASlowDeploy` shows the gain. The nodes' logs of the second run show the 503s' cause: leaders changed throughout.
 **The cost:** an overload that begins in a deploy has the 5 s queue until the deploy's events have their outcomes.
 
-What remains is a [known issue](../docs/known-issues.md): an append that waits 5 s is refused. Three remedies were considered, and none was built.
+What remains is a [known issue](../README.md#known-issues): an append that waits 5 s is refused. Three remedies were considered, and none was built.
 
 | Option | Against |
 |---|---|

@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ArchiveSimulationTest {
   @Test
@@ -44,13 +43,6 @@ class ArchiveSimulationTest {
   void resolvesUncachedJobsWithinTheRetention() {
     assertThat(SimulatedCluster.runSeed(800_026_513).counts()).isNotEmpty();
     assertThat(SimulatedCluster.runSeed(800_027_097).counts()).isNotEmpty();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "With a full lane cache, a job's abort comes after the provider's retention",
-      withExceptions = AssertionError.class)
-  void abortsEveryUncachedJobWithinTheRetention() {
     assertThat(SimulatedCluster.runSeed(800_033_027).counts()).isNotEmpty();
   }
 
