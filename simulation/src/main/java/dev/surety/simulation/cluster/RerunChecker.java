@@ -29,7 +29,7 @@ final class RerunChecker {
     RECEIVED,
     /** A rerun replaced it before the follower had passed it. */
     OMITTED,
-    /** It was replaced before feature version 4, whose deliveries alone omit it. */
+    /** The same before feature version 4, whose deliveries alone omit it. */
     EITHER
   }
 
@@ -80,9 +80,9 @@ final class RerunChecker {
                 && offset < Math.max(follower.getCursor(), follower.getRebuildUntilOffset());
         receipts.put(
             id,
-            !state.isApplying(Rule.LATER_OUTPUTS)
-                ? Receipt.EITHER
-                : hasPassed ? Receipt.RECEIVED : Receipt.OMITTED);
+            hasPassed
+                ? Receipt.RECEIVED
+                : state.isApplying(Rule.LATER_OUTPUTS) ? Receipt.OMITTED : Receipt.EITHER);
       }
     }
   }
