@@ -55,6 +55,37 @@ class StateReplyTest extends EffectTestBase {
 
   @ParameterizedTest
   @CsvSource({
+    "EVIDENCE_KIND_APPLIED, rest, 2, false",
+    "EVIDENCE_KIND_UNKNOWN, rest, 2, true",
+    "EVIDENCE_KIND_NOT_APPLIED, rest, 2, true",
+    "EVIDENCE_KIND_PENDING, rest, 2, false",
+    "EVIDENCE_KIND_UNKNOWN, kubernetes_delete, 1, false"
+  })
+  void lookupWithoutRequestLifetimeHoldsTheLaneUnlessAResendIsAnswered(
+      EvidenceKind resendReply, String connector, int sendCount, boolean holdsLane) {
+    fixture = new PartitionFixture(KEYS.toBuilder().setCachesErrors(true).setLookupLagMs(0).build());
+    fixture.changeProvider(provider -> provider.setConnector(connector));
+    fixture.provider =
+        call ->
+            call.kind() != CALL_KIND_SEND || call.id().offset() != 1
+                ? EVIDENCE_KIND_APPLIED
+                : fixture.calls.size() == 1 ? EVIDENCE_KIND_UNKNOWN : resendReply;
+    fixture.replyTemplate =
+        call -> call.kind() == CALL_KIND_SEND ? Evidence.getDefaultInstance() : STATE;
+    recordObligation("s");
+    advanceSeconds(10);
+    assertThat(getState("s")).isEqualTo(FULFILLED);
+    assertThat(countCalls(CALL_KIND_SEND)).isEqualTo(sendCount);
+
+    fixture.append("s", PartitionFixture.createEvent("second", "s"));
+
+    assertThat(countCalls(CALL_KIND_SEND)).isEqualTo(holdsLane ? sendCount : sendCount + 1);
+    advanceSeconds(30);
+    assertThat(countCalls(CALL_KIND_SEND)).isEqualTo(sendCount + 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
     "true, false, outdated_settings",
     "false, true, outdated_settings",
     "false, false, fulfilled/none"

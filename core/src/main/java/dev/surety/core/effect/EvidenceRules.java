@@ -325,13 +325,22 @@ public final class EvidenceRules {
         && Attempts.haveLapsed(obligation, evidence.getLapsedAttemptNumbersList());
   }
 
-  /** Without request_lifetime the contract has keys, which only a send can show to be unused. */
   private static OpenObligation markFulfilled(
       OpenObligation obligation, Contract contract, Evidence evidence) {
     return evidence.getReportsState()
-            && (contract.hasRequestLifetimeMs() || ReplyRules.answersRequest(evidence))
+            && (contract.hasRequestLifetimeMs()
+                || ReplyRules.answersRequest(evidence)
+                || !hasProviderSeenKey(obligation))
         ? obligation.toBuilder().setFulfilledByState(true).build()
         : obligation;
+  }
+
+  /** Whether the provider has accepted a send by its key, and so ignores a late request. */
+  private static boolean hasProviderSeenKey(OpenObligation obligation) {
+    return EffectRules.isAcceptanceConfirmed(obligation)
+        && EffectRules.hasAcknowledgedSend(obligation)
+        && obligation.getHistory().getEvidenceList().stream()
+            .noneMatch(reply -> ReplyRules.answersRequest(reply) && reply.getReportsState());
   }
 
   private static OpenObligation markAccepted(OpenObligation obligation, Evidence evidence) {

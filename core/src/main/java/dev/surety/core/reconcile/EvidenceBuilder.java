@@ -8,6 +8,7 @@ import dev.surety.core.effect.EvidenceRules;
 import dev.surety.core.effect.Observation;
 import dev.surety.core.effect.ProviderSettings;
 import dev.surety.core.effect.ReplyRules;
+import dev.surety.core.effect.Step;
 import dev.surety.core.leader.LeaderContext;
 import dev.surety.core.port.RefusalLog;
 import dev.surety.core.record.AbridgedResults;
@@ -27,6 +28,9 @@ import java.util.Set;
  * Turns a connector's reply into evidence, with the leader's observations and {@link ReplyRules}.
  */
 final class EvidenceBuilder {
+  /** Its requests name a uid that is never reused, so a late one has no effect. */
+  private static final String POD_DELETION_CONNECTOR = "kubernetes_delete";
+
   private final LeaderContext context;
   private final RefusalPoller refusalPoller;
   private final long termStartNs;
@@ -150,10 +154,46 @@ final class EvidenceBuilder {
       observed.add(Observation.OTHER_WORK_SUCCEEDS);
     }
     observeRetention(call, evidence, startNs, isLeader, observed);
-    return limitRetries(
-        call,
+    Evidence interpreted =
         ReplyRules.interpretReply(
-            call.obligation(), call.provider().getContract(), evidence, observed::contains));
+            call.obligation(), call.provider().getContract(), evidence, observed::contains);
+    return limitRetries(call, avoidLongHold(call, interpreted));
+  }
+
+  /**
+   * Without request_lifetime, a fulfilment by a state holds the lane for half of key_retention. One
+   * resend comes first, because its reply shows that the provider ignores a late request.
+   */
+  private Evidence avoidLongHold(Call call, Evidence evidence) {
+    OpenObligation obligation = call.obligation();
+    ProviderDefinition provider = call.provider();
+    if (call.kind() != CallKind.CALL_KIND_LOOKUP
+        || evidence.getKind() != EvidenceKind.EVIDENCE_KIND_APPLIED
+        || !evidence.getReportsState()
+        || provider.getContract().hasRequestLifetimeMs()
+        || obligation.getWithheld()) {
+      return evidence;
+    }
+    if (provider.getConnector().equals(POD_DELETION_CONNECTOR)) {
+      return evidence.toBuilder().clearReportsState().build();
+    }
+    int attemptCount = obligation.getHistory().getAttemptCount();
+    boolean wasResent =
+        obligation.getHistory().getAttemptsList().stream()
+            .anyMatch(attempt -> attempt.getOpen() && attempt.getNumber() < attemptCount);
+    if (wasResent
+        || !EffectRules.mayHaveEffect(obligation)
+        || EffectRules.decideStepWithoutGivingUp(obligation, provider, context.getTimeRange(), true)
+            != Step.SEND) {
+      return evidence;
+    }
+    call.getProgress().lookedUp = true;
+    return evidence.toBuilder()
+        .setKind(EvidenceKind.EVIDENCE_KIND_UNKNOWN)
+        .clearResultJson()
+        .clearResultAbridged()
+        .setMessage("The lookup names no key, so it does not show that the request has arrived")
+        .build();
   }
 
   private Evidence limitRetries(Call call, Evidence evidence) {
