@@ -328,13 +328,31 @@ final class ActiveCall implements ConnectionPool.Waiter, PooledConnection.Respon
         new ProviderResponse(
             response.status().code(), response.headers()::get, body.text(), body.pruned());
     Redactor redactor = endpoint.redactor().addEchoedSecrets(body.text(), call.secretDigests());
-    return EvidenceMessages.toMessage(
-        exchange.responseReader().apply(reply),
-        reply,
-        body,
-        endpoint.contract(),
-        redactor,
-        clock.getWallMs());
+    Evidence evidence =
+        EvidenceMessages.toMessage(
+            exchange.responseReader().apply(reply),
+            reply,
+            body,
+            endpoint.contract(),
+            redactor,
+            clock.getWallMs());
+    return call.hasUnknownToken() && !body.text().isEmpty()
+        ? omitReplyText(evidence, reply.getStatus())
+        : evidence;
+  }
+
+  /** Even the short fields of an abridged result can have a token. */
+  private static Evidence omitReplyText(Evidence evidence, int status) {
+    Evidence.Builder result = evidence.toBuilder();
+    if (!evidence.getResultJson().isEmpty()) {
+      result.clearResultJson().setResultAbridged(true);
+    }
+    if (!evidence.getMessage().isEmpty()) {
+      result.setMessage(
+          "HTTP %d. The text is omitted, because it can have a token that was sent before the upgrade"
+              .formatted(status));
+    }
+    return result.build();
   }
 
   private Evidence createUnknown(String message) {

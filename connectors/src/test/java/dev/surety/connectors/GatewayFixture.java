@@ -50,6 +50,7 @@ final class GatewayFixture implements Clock, AutoCloseable {
   boolean checksPayloadFields = true;
   boolean checksNestedFields = true;
   List<Long> secretDigests = List.of();
+  boolean hasUnknownToken;
   volatile long monotonicNs;
 
   private final ConnectorRegistry registry;
@@ -113,6 +114,7 @@ final class GatewayFixture implements Clock, AutoCloseable {
         checksPayloadFields,
         checksNestedFields,
         secretDigests,
+        hasUnknownToken,
         getMonotonicNs() + leaseNs,
         tryStartPermit);
   }

@@ -268,6 +268,19 @@ class ResolverTest {
   }
 
   @Test
+  void omitsTheTextOfAReplyThatCanHaveAnUnknownToken() {
+    addToken("xoxb-current-token", "T1", "");
+    fixture.hasUnknownToken = true;
+
+    Evidence success = fixture.runCall(CALL_KIND_SEND, 200, "{\"a\":\"xoxb-lost-token\"}");
+    Evidence error = fixture.runCall(CALL_KIND_SEND, 500, "xoxb-lost-token");
+
+    assertThat(success.getResultJson().toStringUtf8()).isEmpty();
+    assertThat(success.getResultAbridged()).isTrue();
+    assertThat(error.getMessage()).startsWith("HTTP 500").doesNotContain("xoxb");
+  }
+
+  @Test
   void sendsNoTokenWhoseDigestTheAttemptLacks() {
     addToken("xoxb-renewed-token", "T1", "");
     fixture.secretDigests = SecretDigests.listDigests(List.of("xoxb-committed-token"));

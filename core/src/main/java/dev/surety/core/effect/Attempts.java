@@ -30,7 +30,32 @@ public final class Attempts {
     while (all.size() > MAX_DIGEST_COUNT) {
       all.remove(MAX_DIGEST_COUNT / 2);
     }
-    return obligation.toBuilder().clearSecretDigests().addAllSecretDigests(all).build();
+    return obligation.toBuilder()
+        .setSecretDigestsIncomplete(lacksSecretDigests(obligation))
+        .clearSecretDigests()
+        .addAllSecretDigests(all)
+        .build();
+  }
+
+  /**
+   * Whether an open attempt may have sent a resolved token that the process of {@code sender} has
+   * never had, and whose digest is not stored, as below feature version 4.
+   */
+  public static boolean hasUnknownToken(
+      OpenObligation obligation, ProviderDefinition provider, Sender sender) {
+    return Resolvers.usesResolver(provider, obligation.getAccount())
+        && lacksSecretDigests(obligation)
+        && obligation.getHistory().getAttemptsList().stream()
+            .anyMatch(
+                attempt ->
+                    attempt.getOpen()
+                        && attempt.hasSender()
+                        && attempt.getSender().getBootId() != sender.getBootId());
+  }
+
+  private static boolean lacksSecretDigests(OpenObligation obligation) {
+    return obligation.getSecretDigestsIncomplete()
+        || (obligation.getSecretDigestsCount() == 0 && EffectRules.mayHaveEffect(obligation));
   }
 
   /** Returns {@code obligation} with a new open attempt as its last. */

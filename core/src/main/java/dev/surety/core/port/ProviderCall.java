@@ -22,6 +22,7 @@ import java.util.function.BooleanSupplier;
  * @param checksPayloadFields no open attempt can have sent a payload with an unknown field
  * @param checksNestedFields the same for a field below the top level
  * @param secretDigests of the secrets that the obligation's attempts have sent
+ * @param hasUnknownToken an open attempt has sent a token that no reply can be searched for
  * @param leaseEndNs no byte may be written once {@link Clock#getMonotonicNs} has reached this
  * @param tryStartPermit {@link Permit#tryStart}: called at most once, on an open connection and
  *     before the lease check
@@ -40,6 +41,7 @@ public record ProviderCall(
     boolean checksPayloadFields,
     boolean checksNestedFields,
     List<Long> secretDigests,
+    boolean hasUnknownToken,
     long leaseEndNs,
     BooleanSupplier tryStartPermit) {
   public ProviderCall withObligation(ObligationRecorded newObligation) {
@@ -57,6 +59,7 @@ public record ProviderCall(
         checksPayloadFields,
         checksNestedFields,
         secretDigests,
+        hasUnknownToken,
         leaseEndNs,
         tryStartPermit);
   }

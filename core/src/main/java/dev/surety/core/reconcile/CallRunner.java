@@ -2,6 +2,7 @@ package dev.surety.core.reconcile;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.surety.core.effect.Attempts;
 import dev.surety.core.effect.Contracts;
 import dev.surety.core.effect.EffectRules;
 import dev.surety.core.effect.ProviderSettings;
@@ -243,6 +244,7 @@ final class CallRunner {
             EffectRules.canCheckPayloadFields(call.obligation(), attempt),
             EffectRules.canCheckNestedFields(call.obligation(), attempt),
             call.obligation().getSecretDigestsList(),
+            Attempts.hasUnknownToken(call.obligation(), call.provider(), sender),
             leaseEndNs,
             call.kind() == CallKind.CALL_KIND_SEND && attempt == null
                 ? () -> false

@@ -268,6 +268,7 @@ public final class CleanupRunner {
         /* checksPayloadFields= */ false,
         /* checksNestedFields= */ false,
         obligation.getSecretDigestsList(),
+        /* hasUnknownToken= */ false,
         Long.MAX_VALUE,
         permit::tryStart);
   }

@@ -163,6 +163,7 @@ public final class RepinGate {
         false,
         false,
         List.of(),
+        false,
         Long.MIN_VALUE,
         () -> false);
   }
