@@ -8,6 +8,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.surety.connectors.rest.RestConnector;
 import dev.surety.protocol.Evidence;
 import dev.surety.protocol.ProviderDefinition;
 import dev.surety.protocol.RefusalScope;
@@ -375,6 +376,24 @@ class RestConnectorTest {
     assertThat(fixture.runCall(CALL_KIND_LOOKUP, status, "{}").getReportsState())
         .isEqualTo(reportsState);
     assertThat(fixture.runCall(CALL_KIND_SEND, 200, "{}").getReportsState()).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, {key}, true", "false, {target}, true", "false, {key}, false"})
+  void warnsOfAStateReplyWithoutRequestLifetime(
+      boolean isIdempotent, String placeholder, boolean expectsWarning) {
+    fixture.configure(
+        createEntries(
+            "key_retention: 1h, " + LOOKUPS,
+            POST
+                + ", idempotent: %s, idempotency_key: {header: K}, lookup: {path: '/a/%s', success: {statuses: [200]}, absent: {statuses: [204]}}"
+                    .formatted(isIdempotent, placeholder)));
+    ProviderDefinition.Builder stored = fixture.provider.toBuilder();
+    stored.getContractBuilder().clearRequestLifetimeMs();
+
+    assertThat(RestConnector.findLongHoldWarning(fixture.provider)).isEmpty();
+    assertThat(RestConnector.findLongHoldWarning(stored.build()).isPresent())
+        .isEqualTo(expectsWarning);
   }
 
   @Test

@@ -63,7 +63,8 @@ class StateReplyTest extends EffectTestBase {
   })
   void lookupWithoutRequestLifetimeHoldsTheLaneUnlessAResendIsAnswered(
       EvidenceKind resendReply, String connector, int sendCount, boolean holdsLane) {
-    fixture = new PartitionFixture(KEYS.toBuilder().setCachesErrors(true).setLookupLagMs(0).build());
+    fixture =
+        new PartitionFixture(KEYS.toBuilder().setCachesErrors(true).setLookupLagMs(0).build());
     fixture.changeProvider(provider -> provider.setConnector(connector));
     fixture.provider =
         call ->

@@ -107,6 +107,12 @@ record Operation(
         "final_for_key requires key_retention and an idempotency key");
   }
 
+  /** Whether a success can show only a state, and so hold its lane for request_lifetime. */
+  boolean reportsState() {
+    return isIdempotent
+        || lookup.map(each -> !each.request().usesPlaceholder(Template.KEY)).orElse(false);
+  }
+
   Exchange buildSend(CallValues values, Map<String, Template> commonHeaders) {
     // A send must not start a doubt for which no lookup can be built.
     listInquiries().forEach(inquiry -> inquiry.buildExchange(values, commonHeaders, isIdempotent));

@@ -7,6 +7,9 @@ import dev.surety.connectors.UnknownOperationException;
 import dev.surety.connectors.http.HttpReplies;
 import dev.surety.connectors.http.SuccessRule;
 import dev.surety.core.effect.ReplyDeclarations;
+import dev.surety.protocol.AccountDefinition;
+import dev.surety.protocol.Accounts;
+import dev.surety.protocol.ProviderDefinition;
 import dev.surety.sdk.connector.Call;
 import dev.surety.sdk.connector.Connector;
 import dev.surety.sdk.connector.Contract;
@@ -15,8 +18,11 @@ import dev.surety.sdk.connector.InvalidSettingException;
 import dev.surety.sdk.connector.Setting;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Calls any HTTP API by the operations of its configuration, as in docs/reference/rest.md. */
 public final class RestConnector implements Connector, PayloadSchema, StructuredSettings {
@@ -118,6 +124,39 @@ public final class RestConnector implements Connector, PayloadSchema, Structured
   public void rejectUnknownNestedFields(Call call) {
     getOperation(call)
         .rejectUnusedFields(new CallValues(call), getHeaders(call), Integer.MAX_VALUE);
+  }
+
+  /** Returns a warning with its remedy if one unanswered request can hold a lane for hours. */
+  public static Optional<String> findLongHoldWarning(ProviderDefinition provider) {
+    if (!provider.getConnector().equals(ReplyDeclarations.REST_CONNECTOR)
+        || provider.getContract().hasRequestLifetimeMs()) {
+      return Optional.empty();
+    }
+    boolean reportsState =
+        Stream.concat(
+                Stream.of(provider.getSettingsMap()),
+                Accounts.listAccounts(provider).values().stream()
+                    .map(AccountDefinition::getSettingsMap))
+            .map(settings -> settings.get(OPERATIONS.name()))
+            .filter(Objects::nonNull)
+            .distinct()
+            .anyMatch(RestConnector::hasStateOperation);
+    return reportsState
+        ? Optional.of(
+            ("Provider '%s' has an idempotent operation or a lookup without {key}, and no"
+                    + " request_lifetime, so an unanswered request can hold its lane for half of"
+                    + " key_retention. Add request_lifetime to its contract with `surety providers"
+                    + " apply`, which also shortens the current holds.")
+                .formatted(provider.getName()))
+        : Optional.empty();
+  }
+
+  private static boolean hasStateOperation(String json) {
+    try {
+      return parseOperations(json).values().stream().anyMatch(Operation::reportsState);
+    } catch (InvalidSettingException e) {
+      return false; // No call is made, and each obligation's evidence has the error.
+    }
   }
 
   private Operation getOperation(Call call) {

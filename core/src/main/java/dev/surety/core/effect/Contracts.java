@@ -32,8 +32,8 @@ public final class Contracts {
 
   /**
    * Returns {@code pinned} with a request_lifetime by which a lane's hold ends. Release 0.4.0
-   * stored idempotent operations without one, and a lookup by state needs none. Until {@code current} declares it, the key window
-   * applies, which outlasts every request.
+   * stored idempotent operations without one, and a lookup by state needs none. Until {@code
+   * current} declares it, the key window applies, which outlasts every request.
    */
   public static ProviderDefinition addRequestLifetime(ProviderDefinition pinned, Contract current) {
     Contract contract = pinned.getContract();

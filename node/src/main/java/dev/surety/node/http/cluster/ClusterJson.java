@@ -1,6 +1,7 @@
 package dev.surety.node.http.cluster;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import dev.surety.connectors.rest.RestConnector;
 import dev.surety.core.control.ObservedStatus;
 import dev.surety.core.metadata.Groups;
 import dev.surety.core.metadata.ReplicaCounts;
@@ -50,7 +51,11 @@ record ClusterJson(
     json.writeEndObject();
     var redundancy = new Redundancy(metadata);
     json.writeNumberField("replica_count", ReplicaCounts.getCount(metadata));
-    Json.writeStrings(json, "warnings", redundancy.listWarnings());
+    List<String> warnings = new ArrayList<>(redundancy.listWarnings());
+    for (var provider : metadata.getConfiguration().getProvidersList()) {
+      RestConnector.findLongHoldWarning(provider).ifPresent(warnings::add);
+    }
+    Json.writeStrings(json, "warnings", warnings);
     Json.writeObjects(
         json,
         "zones",
