@@ -74,3 +74,17 @@ A resubmitted obligation needed no such rule: it requires no denial, and accepts
 ## An unknown outcome for a retried copy
 Seed 951000002 at `ea18c5e1e` reported an `unjustified outcome`. A resubmitted copy at a provider without keys was accepted on its second attempt and then declined, and ended as `outcome_unknown`.
 That is [the known price](explored-leader-rules.md) of a rule which prevents a false `declined`, and the manual states it. The checker did not know the rule. It now accepts `outcome_unknown` if all five hold: no keys, a copy, a second attempt, an acceptance, and a lookup that reported a decline.
+
+## Seed 76317: an abort just after an enforced deadline
+At `8cd0b591` the seed reported an `unjustified outcome`, and it passed at `5cb768f6`. The provider had `abort`, `enforces_deadline` and a `request_lifetime` of 2 s, and all clocks were exact.
+The second attempt left its sender 1,855 ms after it had started, and was lost. The leader aborted it 56 ms after its not-after time, so `declined` was true: there was no effect, and the provider would have refused the request.
+
+`78636f69` had [allowed that abort](bugs/enforced-deadline-without-lookup-waits.md) on purpose. The checker still counted `request_lifetime` from the write, which was 201 ms before the abort.
+`2087a849` removed the cause. Each of its two halves was applied alone to `8cd0b591`:
+
+| Change | Result of the seed |
+|---|---|
+| The checker counts a request as lapsed once the true time is past its enforced deadline | Passes, with the same calls at the same times for this obligation, so the schedule had not shifted |
+| The leader waits on its monotonic clock | Passes, but with another schedule, which proves nothing |
+
+The second half had no directed test. `UnconfirmedAcceptanceTest.wallClockStepDoesNotAbortACallBeforeItsDeadline` now fails if the wall clock decides again.

@@ -107,6 +107,25 @@ class UnconfirmedAcceptanceTest extends EffectTestBase {
 
   @Test
   void callOfALostNodeIsAbortedAfterItsDeadline() {
+    loseSenderOfCallWithDeadline();
+
+    advanceSeconds(20);
+
+    assertThat(getState("s")).isEqualTo("failed/declined");
+  }
+
+  @Test
+  void wallClockStepDoesNotAbortACallBeforeItsDeadline() {
+    loseSenderOfCallWithDeadline();
+
+    fixture.wallStepMs = 60_000;
+    advanceSeconds(2);
+
+    assertThat(countCalls(CALL_KIND_SEND)).isOne();
+    assertThat(countCalls(CALL_KIND_ABORT)).isZero();
+  }
+
+  private void loseSenderOfCallWithDeadline() {
     startPartition(
         Contract.newBuilder()
             .setRequestLifetimeMs(3_000)
@@ -121,10 +140,6 @@ class UnconfirmedAcceptanceTest extends EffectTestBase {
     recordObligation("s");
     fixture.peersReachable = false;
     fixture.changeLeader();
-
-    advanceSeconds(20);
-
-    assertThat(getState("s")).isEqualTo("failed/declined");
   }
 
   private void setStaleness(OverduePolicy policy) {
