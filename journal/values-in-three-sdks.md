@@ -39,3 +39,10 @@ So a rollback costs more than before, and other events little more.
 - A changed object without a declaration still drops an unknown null, as the protocol allows.
 - A declaration is trusted. If code copies every element of a list that is declared with `[]`, and shifts it without shrinking it, nothing shows the shift.
 - pydantic cannot read the negative durations that Java writes, such as `PT-1H-30M`. The event fails.
+
+## Changes that are still silent
+
+- An edited copy of an element that moves to another identified parent loses its unknown fields. A mutated instance fails.
+- A sorted map's mark is lost through another language, under `Object` and in buffered tokens. An `EnumSet` under `Set` loses its order.
+- `z.coerce.number()` and `z.coerce.string()` convert a null. The private fields of a class that was compiled below ES2022 are not seen.
+- Python's `model_fields_set` is not kept.
