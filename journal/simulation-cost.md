@@ -90,5 +90,19 @@ The seeds ran through `SimulatedCluster.runSeed` from a small driver that logs e
 - The seeds from offset 71,000,000 deny in bulk beside sent events, with `listed_at`, which no seed had used. In 40 seeds, 4,494 denials were accepted, and 41,203 items were refused as `not_listed`.
   Writing that operator showed that the manual took `--listed-at` from the operator's own clock. If that is ahead, the denial covers work that nobody has compared. The manual now takes it from the cluster.
 
-Seed 800033027 has the symptom of 800027097, so that fix is incomplete: with a cache of 8 lanes, a keyless job was aborted 489 s after its send, past a retention of 400 s. The cause is not traced.
-The seed passes on `da493a44`, where its schedule may differ, so the last changes to the lane cache may contribute.
+Seed 800033027 has the symptom of 800027097, so that fix is incomplete: with a cache of 8 lanes, a keyless job was aborted 489 s after its send, past a retention of 400 s.
+
+**The cause**, from a trace of the seed on `2db8089e`: `Lane.isEvictable` protects a lane that `RetentionScanner` has loaded only while it is marked, and not while its call then waits for a permit.
+
+| Time after the send | What happened |
+|---|---|
+| 309 s | The scanner loaded the job's lane and seven others of its provider, which filled the cache. The abort had to wait for a permit |
+| 100 ms later | That provider now had the largest share, so `LaneLoader` replaced the lane by one that had no call due. The eviction cancelled the permit request |
+| 322, 335 and 348 s | The next three passes of the scanner loaded the lane, and each time it was evicted after 100 ms, still without a permit |
+| From 350 s | The rest of the retention is the margin for clock steps, so the scanner skipped the job |
+| 489 s | The ordinary rotation of the cache loaded the lane. Its abort proved nothing |
+
+The seed passes on `da493a44` and since the fixes of 0.5.0, but the cause remains. `LaneCacheTest.abortsUncachedJobsThatWaitForPermitsWithinTheRetention` shows it, and is expected to fail: 6 of 30 jobs end as `outcome_unknown`, although there are 75 permits for their 30 aborts. Its control with a large cache passes.
+A first version with 20 jobs and one other provider passed, because each pass of the scanner still aborts the jobs that fit in their provider's share.
+
+In an experiment, the test passed when `isEvictable` also protected such a lane while `permitWait != null`. That change is not in the product. Nothing clears `isRetentionEnding`, so by the code the lanes of a paused provider could then occupy the whole cache.

@@ -35,6 +35,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** More lanes than a leader can cache. */
 class LaneCacheTest {
@@ -449,6 +450,20 @@ class LaneCacheTest {
     assertThat(getCounts(small).getFailedCount()).isEqualTo(40);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "A lane that RetentionScanner has loaded is evicted while it waits for a permit",
+      withExceptions = AssertionError.class)
+  void abortsUncachedJobsThatWaitForPermitsWithinTheRetention() {
+    assertRateLimitedAbortsWithinRetention(8);
+  }
+
+  /** The control of the test above: the same rate of permits suffices if no lane is evicted. */
+  @Test
+  void abortsCachedJobsThatWaitForPermitsWithinTheRetention() {
+    assertRateLimitedAbortsWithinRetention(CAPACITY);
+  }
+
   /**
    * No term is long enough for a cached lane to expire, and a lookup after 105 s proves nothing.
    */
@@ -486,6 +501,46 @@ class LaneCacheTest {
     small.uploadLog();
     small.advanceTime(Duration.ofMinutes(2));
     assertThat(small.calls).hasSize(20 * CAPACITY);
+  }
+
+  /**
+   * The abort of an evicted job is allowed from 90 s on, and proves nothing after 105 s. For a job
+   * that stays cached, both times are 11.25 s later. Either interval has 75 permits for 30 aborts.
+   */
+  private static void assertRateLimitedAbortsWithinRetention(int capacity) {
+    int jobCount = 30;
+    List<String> otherProviders = List.of("chat", "mail", "search", "storage");
+    PartitionFixture small =
+        createSmallFixture(Contract.newBuilder().setAbort(true).build(), capacity);
+    for (String name : otherProviders) {
+      small.configure(next -> next.addProviders(next.getProviders(0).toBuilder().setName(name)));
+    }
+    small.provider =
+        call ->
+            call.kind() == CallKind.CALL_KIND_SEND
+                ? EvidenceKind.EVIDENCE_KIND_PENDING
+                : EvidenceKind.EVIDENCE_KIND_ABORTED;
+    IntStream.range(0, jobCount).forEach(index -> recordLanes(small, "s" + index, "a", "t", 1));
+    small.advanceTime(Duration.ofSeconds(50));
+    // These jobs compete for the cache, but need no call before 140 s.
+    for (int index = 0; index < 16; index++) {
+      recordLanes(small, "n" + index, "a", "t", 1);
+      String provider = otherProviders.get(index % otherProviders.size());
+      recordLanes(small, "other" + index, 1, unused -> createObligation("t").setProvider(provider));
+    }
+    small.permitsAvailable = false;
+
+    for (int timeMs = 50_000; timeMs < 120_000; timeMs += 200) {
+      small.advanceTime(Duration.ofMillis(200));
+      small.grantPermits(request -> true, 1);
+    }
+    small.grantPermits();
+    small.advanceTime(Duration.ofMinutes(30));
+
+    assertThat(IntStream.range(0, jobCount))
+        .extracting(
+            index -> small.getObligation("s" + index, 1).getSettled().getOutcome().getCause())
+        .containsOnly(Cause.CAUSE_DECLINED);
   }
 
   private static PartitionFixture createSmallFixture() {
