@@ -120,6 +120,7 @@ Each file records one decision: the problem, every option with its numbers, what
 - [Retention](retention.md)
 - [Erasing a stream](erasure.md)
 - [Histories and losses](histories-and-losses.md)
+- [A deploy that a restore has lost](deploys-lost-by-a-restore.md)
 
 ## Speed
 
