@@ -1,0 +1,47 @@
+# A second reading of the checks that 0.5.0 changed
+
+A second reader (a model) wrote none of these changes, and compared each existing test, checker, mutant, audit check and script with release 0.4.0. The reading ends at 1e0e1412. A verdict without a run comes from the diff and the manual. The audits and the scripts were not run.
+
+## Two bugs
+
+**A rerun can charge an amount twice without an override.** The invoicing workload found that in seeds 1024000066 and 1024000093, and was then changed so that both versions take a carried amount at the same events. That is looser, and no rule justifies it: the manual says what the rebuilt state is, but not that it can repeat an effect. With that one condition reverted, 1 of the 200 seeds from 1024000000 fails (1024000093). `RerunStateTest.chargesAFeeOnceAfterARerun` shows it, and is expected to fail. The rerun refuses three events, accepts the fourth, and its rebuild restores a pending fee that the third has already charged. Without the rerun, the same deploy charges the fee once.
+
+**An upgrade can lose the output of a waiting event.** Seed 9000000369 fails with "event is lost by a commit", and passes without `HeadUpdater.recordBacklogTypes`, which is new in this release. An event of a declared type waits for a worker. Before feature version 4, a version that never runs drops the type. After it, another version declares the type again. `AddedTypes` knows only the declarations that were replaced under version 4, so it takes the type for an added one, and the event never has a first run. `UpgradeBacklogTest.runsTheEventAcrossAnUpgrade` shows it, and is expected to fail. The same steps pass under version 3 alone and under version 4 alone. No changed check hid this: the seed was 1 of 340 with an upgrade that ran for the next section.
+
+## Looser without a sufficient reason
+
+| Check | Change | Verdict |
+|---|---|---|
+| The invoicing workload | See above | It stays, because it finds other faults of reruns. The directed test has the omitted case |
+| `RerunChecker.Receipt.EITHER` | A state could lack any outcome that was replaced before feature version 4 | That included outcomes which the follower had already received. **Strict again:** those are required. None of those 340 seeds violates it, and 140 of them had 287 such outcomes |
+| The audit's `is_observer_head` | An observer may lack any replaced outcome | The manual omits only those that it had not received. The audit has no record of that, so it would miss a rebuild that drops a received one, and its self-test has no such case. The simulation and `LaterOutputTest` check the exact rule. Unchanged |
+| Mutant `EVICT_BEFORE_THE_LAST_CALL` | `LaneEvictionTest` detects it, instead of two seeds | That test restates the mutated condition, so nothing shows that the condition protects an outcome. Four schedules of permits, slow calls and new lanes, each with 12 and 40 jobs, were tried for a better detector; those with a small cache did not detect the mutant. Unchanged |
+
+## Looser, and justified by a documented rule
+
+| Check | Change | Rule, and what is left |
+|---|---|---|
+| `SimulatedProvider`, R4 | A send has lapsed once its enforced deadline has passed | The provider refuses it from then on. Of seeds 0 to 199, the old model rejects only 149, whose abort came 5 s after the deadline |
+| `SimulatedProvider`, R4 | An abort is allowed after a proxy's 2xx, also with a lookup and `request_lifetime` | No lookup proves absence then. The conditions on the attempt's age still apply. The allowance remains after the provider has confirmed the work, which is wider than the rule |
+| Simulated operators, the audits `ledger` and `lifecycle`, `RerunTest`, `BadDeployTest`, `DeployTest` | Reruns pass `later_output`, and the simulation also `predates_upgrade` | That is the behaviour of 0.4.0, under the same checks. The invoicing seeds and the audit `orders` pass no override. The new `rerun_after_later_output` has no self-test case |
+| `SimulatedRestoreOperator`, `RestoreDecisionTest` | Resubmits pass `includes_overtaken` | Also the behaviour of 0.4.0. Without it, the seeds end with unsettled work, because this operator has no other step for it. So no seed checks the refusal `overtaken` |
+| `SimulatedRollouts` | A rollback or its undo may change a pinned registration | Only to a version below the canary's |
+| `RebuildChecker`, the audit's parks | A park for dropped fields is allowed | The simulation models the dropped paths. The audit requires the rerun of a skip, and has two self-test cases |
+| `SchedulingChecks.checkHangs` | A bound on timed-out calls may replace `endangers_worker` | The worker protocol allows it. The check does not measure the delay that has to double |
+| `MixedCodeTest` | Asserts the reason instead of the error's text | The reason now has two texts |
+| `leads__backup_from_before_the_archive_leaves_it_complete`, `replicas__forced_recovery_of_five_nodes_cannot_be_undone` | The operator takes a new step if the manual has it | The assertions are unchanged, but they now test a procedure. An operator who omits the step is not covered |
+| `connectors__sign_in_page_blocks_a_keyless_lane` | Declares `never_queues` | Without that option the lane still waits for `doubt_timeout`, as the guarantees now say. The original case is not fixed |
+
+## As strict, or stricter
+
+| Check | Reason |
+|---|---|
+| `ErasureSimulationTest` | The first 40 seeds always run, a violation in any seed fails the test, and the same four cases are required. Further seeds only add coverage |
+| `wait_for_start` of the scripts (9503ac6a) | It still requires one moment at which all nodes are ready, and now also that none has exited. The second sample tested no promise |
+| `ArchiveSimulationTest`, seed 800033027 | It no longer reaches its open bug. `LaneCacheTest` has a directed test that is expected to fail, and the seed still runs |
+| `DeployChecker`, `RestoreChecker`, `Explorer`, `ProviderModel`, `ArchiveSimulation` | Each checks more: added types in a backlog, the outcomes of copies, progress, marked replies, an incomplete fence |
+| `FinalChecker`, the keys of `RerunChecker` | From feature version 4, exactly one hash is accepted. A run belongs to a processor and an event, as the promise does |
+| The other mutants | Only their patterns follow the source |
+| `CleanupTest`, `ResolutionTest`, `RetentionTest`, `ImportedTimerTest`, `ArchiveBarrierTest`, `WaitTest`, `StateChecks`, and the other changes of `RerunTest`, `DeployTest` and `RestoreDecisionTest` | Exact expectations or setups for a changed rule |
+| The tests of connectors, JSON, the CLI and upgrades | New cases, or fixtures with new fields. The oversized reply and the refused surrogate each have a replacement |
+| `RestoreProcedure`, `DemoDisaster`, `PlatformCheck` | They follow the manual's new order, and the example's new events |
