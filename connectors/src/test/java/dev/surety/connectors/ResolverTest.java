@@ -19,6 +19,8 @@ import java.time.Instant;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -27,6 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ResolverTest {
   private static final ConnectorRegistry REGISTRY = ConnectorRegistry.load(List.of());
@@ -307,6 +310,38 @@ class ResolverTest {
 
     assertThat(fixture.readCredentialFingerprint()).isNotEqualTo(fixture.credentialFingerprint);
     assertThat(sendForToken()).isEqualTo("first-account");
+  }
+
+  @Test
+  void hasTheSecretsOfADoubtOfThePreviousReleaseWithoutAStaticToken() {
+    pinFingerprintOfPreviousRelease("");
+
+    assertThat(fixture.hasPinnedSecrets()).isTrue();
+  }
+
+  /** A doubt whose pinned secrets are missing waits as outdated_settings. */
+  @Test
+  @ExpectedToFail(
+      value = "The fingerprint of release 0.4.0 omits the static token, so it never matches",
+      withExceptions = AssertionError.class)
+  void hasTheSecretsOfADoubtOfThePreviousReleaseWithAnUnchangedStaticToken() throws IOException {
+    Path tokenFile = Files.writeString(directory.resolve("token"), "first-account");
+    pinFingerprintOfPreviousRelease(", token: 'file:%s'".formatted(tokenFile));
+
+    assertThat(fixture.hasPinnedSecrets()).isTrue();
+  }
+
+  /** With a resolver, release 0.4.0 hashed only the account_id. */
+  private void pinFingerprintOfPreviousRelease(String furtherEntries) {
+    fixture.configure(
+        HTTP + credentials.replace("cache_ttl", "setting: secret, cache_ttl") + furtherEntries);
+    addToken("whsec_" + "A".repeat(32), "T1", "");
+    fixture.resolveCredentials();
+    if (!fixture.hasCredentials()) {
+      throw new IllegalStateException("the signing secret was not resolved");
+    }
+    fixture.credentialFingerprint =
+        Secrets.computeFingerprint(new TreeMap<>(Map.of("account_id", "T1")));
   }
 
   @Test

@@ -8,6 +8,7 @@ import dev.surety.protocol.DeliveredEvent;
 import dev.surety.protocol.Delivery;
 import dev.surety.protocol.DeliveryResult;
 import dev.surety.protocol.EventOutput;
+import dev.surety.protocol.StateChange;
 import dev.surety.protocol.StateEntry;
 import java.util.HashMap;
 import java.util.List;
@@ -25,6 +26,9 @@ class RerunStateTest extends OperatorTestBase {
   private static final String FEE_KEY = "pending-fee";
 
   private int version = 1;
+
+  /** The code leaves a fee pending at the orders with a lower number. */
+  private int firstOrderWithFee = 1;
 
   RerunStateTest() {
     deployVersion(version, "order", "coupon", "fee");
@@ -53,6 +57,37 @@ class RerunStateTest extends OperatorTestBase {
     runWorker();
 
     assertThat(listChargedItems()).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void chargesAFeeOnceAfterARebuildByCodeThatAddsItToAnEarlierCharge() {
+    rebuildAndAppendOrder();
+
+    assertThat(listChargedItems()).containsExactly("fee", "1", "3");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The rebuild restores a pending fee that the old code has charged",
+      withExceptions = AssertionError.class)
+  void chargesAFeeOnceAfterARebuildByCodeThatAddsItToALaterCharge() {
+    firstOrderWithFee = 3;
+    rebuildAndAppendOrder();
+
+    assertThat(listChargedItems()).doesNotHaveDuplicates();
+  }
+
+  private void rebuildAndAppendOrder() {
+    fixture.configure(
+        next ->
+            next.setProcessors(
+                0,
+                next.getProcessors(0).toBuilder()
+                    .setVersion(++version)
+                    .setStateVersion(next.getProcessors(0).getStateVersion() + 1)
+                    .setOnStateVersionChange(StateChange.STATE_CHANGE_REBUILD)));
+    appendEvents("order3");
+    runWorker();
   }
 
   /** Unlike the inherited worker, this one computes its output from the delivered state. */
@@ -93,10 +128,13 @@ class RerunStateTest extends OperatorTestBase {
     if (type.equals("fee")) {
       state.put(FEE_KEY, true);
     } else if (!(type.equals("coupon") && version == 1) && !state.containsKey(order)) {
-      String target = state.getOrDefault(FEE_KEY, false) ? "fee+" + order : order;
+      boolean takesFee = Integer.parseInt(order) >= firstOrderWithFee;
+      String target = takesFee && state.getOrDefault(FEE_KEY, false) ? "fee+" + order : order;
       output.addObligations(PartitionFixture.createObligation(target));
       state.put(order, true);
-      state.put(FEE_KEY, false);
+      if (takesFee) {
+        state.put(FEE_KEY, false);
+      }
     }
     return output.build();
   }

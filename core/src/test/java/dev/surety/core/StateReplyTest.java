@@ -8,11 +8,16 @@ import static dev.surety.protocol.EvidenceKind.EVIDENCE_KIND_UNKNOWN;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.surety.core.effect.Resolvers;
+import dev.surety.protocol.CallKind;
+import dev.surety.protocol.Contract;
 import dev.surety.protocol.Evidence;
 import dev.surety.protocol.EvidenceKind;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Replies that show the state of a resource, and name neither the key nor the account. */
 class StateReplyTest extends EffectTestBase {
@@ -180,6 +185,81 @@ class StateReplyTest extends EffectTestBase {
 
     advanceSeconds(2);
     assertThat(getState("s")).isEqualTo("failed/declined");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"EVIDENCE_KIND_DECLINED", "EVIDENCE_KIND_ABORTED"})
+  void stateOfOtherWorkDoesNotFailARequestWithALifetime(EvidenceKind state) {
+    runLookupOfEarlierDenial(KEYS.toBuilder().setRequestLifetimeMs(20_000), state);
+
+    assertThat(getState("s")).doesNotStartWith("failed");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Without request_lifetime, a declined state counts at once",
+      withExceptions = AssertionError.class)
+  void declinedStateOfOtherWorkDoesNotFailARequestWithoutALifetime() {
+    runLookupOfEarlierDenial(KEYS.toBuilder(), EvidenceKind.EVIDENCE_KIND_DECLINED);
+
+    assertThat(getState("s")).doesNotStartWith("failed");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Without request_lifetime, an aborted state counts at once",
+      withExceptions = AssertionError.class)
+  void abortedStateOfOtherWorkDoesNotFailARequestWithoutALifetime() {
+    runLookupOfEarlierDenial(KEYS.toBuilder(), EvidenceKind.EVIDENCE_KIND_ABORTED);
+
+    assertThat(getState("s")).doesNotStartWith("failed");
+  }
+
+  @Test
+  void unansweredIdempotentRequestWithALifetimeHoldsTheLaneForLessThanAnHour() {
+    runSuccessorOfUnansweredRequest(KEYS.toBuilder().setRequestLifetimeMs(120_000));
+
+    assertThat(countCalls(CALL_KIND_SEND)).isEqualTo(3);
+  }
+
+  /** Release 0.4.0 could store an idempotent operation with such a contract. */
+  @Test
+  @ExpectedToFail(
+      value = "Without request_lifetime, the hold lasts half of key_retention",
+      withExceptions = AssertionError.class)
+  void unansweredIdempotentRequestWithoutALifetimeHoldsTheLaneForLessThanAnHour() {
+    runSuccessorOfUnansweredRequest(KEYS.toBuilder());
+
+    assertThat(countCalls(CALL_KIND_SEND)).isEqualTo(3);
+  }
+
+  /** No send is answered, and each lookup shows {@code state}. Runs for 10 s. */
+  private void runLookupOfEarlierDenial(Contract.Builder contract, EvidenceKind state) {
+    startPartition(
+        contract.setCachesErrors(true).setLookupLagMs(0).build(), EVIDENCE_KIND_UNKNOWN, state);
+    fixture.replyTemplate =
+        call -> call.kind() == CALL_KIND_SEND ? Evidence.getDefaultInstance() : STATE;
+    recordObligation("s");
+    advanceSeconds(10);
+    if (countCalls(CallKind.CALL_KIND_LOOKUP) == 0) {
+      throw new IllegalStateException("expected a lookup, got " + fixture.calls);
+    }
+  }
+
+  /** A resend fulfils the first obligation. The next one of its lane then gets an hour. */
+  private void runSuccessorOfUnansweredRequest(Contract.Builder contract) {
+    fixture =
+        new PartitionFixture(contract.setKeyRetentionMs(Duration.ofDays(1).toMillis()).build());
+    fixture.provider =
+        call -> fixture.calls.size() == 1 ? EVIDENCE_KIND_UNKNOWN : EVIDENCE_KIND_APPLIED;
+    fixture.replyTemplate = call -> STATE;
+    recordObligation("s");
+    advanceSeconds(1);
+    if (!getState("s").equals(FULFILLED)) {
+      throw new IllegalStateException("expected a fulfilment, got " + getState("s"));
+    }
+    fixture.append("s", PartitionFixture.createEvent("second", "s"));
+    fixture.advanceTime(Duration.ofHours(1));
   }
 
   private String getSettingsId(String stream) {

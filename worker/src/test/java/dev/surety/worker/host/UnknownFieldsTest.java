@@ -39,6 +39,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Code changes a state with a field that its classes lack. JSON has single quotes here. */
 class UnknownFieldsTest {
@@ -496,6 +497,32 @@ class UnknownFieldsTest {
             });
 
     assertThat(error).contains("field \"lines[].x\"");
+  }
+
+  @Test
+  void keepsTheFieldOfAnEditedCopyThatStaysInItsEntity() {
+    assertThat(copyLineToBill(7)).isEmpty();
+    assertThat(getJson("k")).isEqualTo("{'id':7,'lines':[{'id':'a','count':2,'x':1}]}");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "An edited copy under another parent counts as a new entity",
+      withExceptions = AssertionError.class)
+  void keepsOrRefusesToDropTheFieldOfAnEditedCopyThatMovesToAnotherEntity() {
+    copyLineToBill(8);
+
+    // A failed event leaves the stored value unchanged.
+    assertThat(getJson("k")).contains("'x':1");
+  }
+
+  /** Sets a bill with an edited copy of the line of bill 7, and returns the event's error. */
+  private String copyLineToBill(int billId) {
+    record Bill(int id, List<Item> lines) {}
+    storeJson("k", "{'id':7,'lines':[" + A + "]}");
+    return updateValue(
+        StateKey.of("k", Bill.class).withStableIdentity("[id]", "lines[id]"),
+        old -> new Bill(billId, List.of(new Item(old.lines.getFirst().id, 2))));
   }
 
   static final class OpenBean {
