@@ -54,6 +54,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Real nodes archive to a directory, and are restored from it. */
 class ArchiveRestoreTest {
@@ -433,6 +434,70 @@ class ArchiveRestoreTest {
     startNodes(new String[] {"a"});
 
     assertThat(getMetadata().getConfiguration().getAwaitsDiskConfirmation()).isTrue();
+  }
+
+  @Test
+  void stopsEffectsOnAnImageFromBeforeADisableThatReachedTheStore() {
+    assertThat(stopsEffectsOnAnImageFromBeforeADisable(true)).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Neither the image nor the store has a record of the outage or the disable",
+      withExceptions = AssertionError.class)
+  void stopsEffectsOnAnImageFromBeforeAnOutageAndADisableThatNeverReachedTheStore() {
+    assertThat(stopsEffectsOnAnImageFromBeforeADisable(false)).isTrue();
+  }
+
+  /** Returns whether the node that boots from the image exits or pauses its providers. */
+  private boolean stopsEffectsOnAnImageFromBeforeADisable(boolean isStoreReachable) {
+    try {
+      startArchived("a");
+      appendArchivedEvents();
+      cluster.waitUntil("no stall is recorded", () -> !getMetadata().getArchive().getStalled());
+      cluster.stopAll();
+      // A hard link keeps the inode and creation time of a marker, as a disk image does.
+      cluster.runScript(
+          "cp -a a image && for m in $(find image -name marker); do"
+              + " ln a/${m#image/} $m.link; done");
+      if (!isStoreReachable) {
+        cluster.runScript("mv ../archive ../hidden");
+      }
+      startNodes(new String[] {"a"});
+      callAdmin(AdminClient::disableArchive);
+      cluster.appendEvents("a", 12);
+      if (isStoreReachable) {
+        cluster.waitUntil(
+            "the store has the disable",
+            () ->
+                !getMetadata().getConfiguration().getArchive().getBarrier()
+                    && getMetadata().getUnmarkedArchivesCount() == 0);
+      }
+      cluster.stopAll();
+      cluster.runScript(
+          "rm -r a witnesses && mv image a && for m in $(find a -name marker); do"
+              + " cat $m > $m.link && mv $m.link $m; done");
+      if (!isStoreReachable) {
+        cluster.runScript("mv ../hidden ../archive");
+      }
+
+      cluster.startNode("a", "--config=" + directory.resolve("providers.yaml"));
+      BooleanSupplier stopsEffects =
+          () ->
+              !cluster.failures.isEmpty()
+                  || getMetadata().getConfiguration().getAwaitsDiskConfirmation();
+      cluster.waitUntil(
+          "the start is checked",
+          () ->
+              stopsEffects.getAsBoolean() || getMetadata().getArchive().getCheckedStartCount() > 0);
+      boolean hasStoppedEffects = stopsEffects.getAsBoolean();
+      cluster.stopAll();
+      assertThat(cluster.failures).allMatch(failure -> failure.contains("surety archive disable"));
+      cluster.failures.clear();
+      return hasStoppedEffects;
+    } catch (Exception | AssertionError e) {
+      throw new IllegalStateException("the setup failed", e);
+    }
   }
 
   @Test

@@ -13,12 +13,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nodes that come back with their own, an empty, a corrupt or a foreign disk. */
 class NodeRestartTest {
@@ -278,25 +280,49 @@ class NodeRestartTest {
 
   @Test
   void emptiedFirstNodeWaitsForAMemberThatItsPeersOmit() throws IOException {
-    cluster.startCluster("a");
-    cluster.selfListingIds.add("a");
-    cluster.addPeers("b", "c");
-    cluster.startNodes("b", "c");
-    cluster.waitUntilReplicated("a", 3);
-    cluster.appendEvents("a", 12);
-    cluster.stopAll();
-    StorageFiles.deleteDirectory(cluster.getDataDirectory("a"));
-
-    cluster.startNode("a");
-
-    StatusService status = cluster.getNode("a").status();
-    cluster.waitUntil(
-        "the node has decided whether to create a cluster",
-        () -> String.valueOf(status.getNotReadyReason()).matches("null|.*--restore-from.*"));
-    assertThat(status.getNotReadyReason()).contains("waits for the nodes [b, c]");
+    assertThat(restartEmptiedFirstNode(false)).contains("waits for the nodes [b, c]");
     cluster.startNodes("b", "c");
     cluster.waitUntilReady();
     cluster.checkEvents("a");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The node has the inputs of a first start, and creates a second cluster",
+      withExceptions = AssertionError.class)
+  void emptiedFirstNodeWithoutItsWitnessDirectoryCreatesNoSecondCluster() throws IOException {
+    assertThat(restartEmptiedFirstNode(true)).contains("waits for the nodes [b, c]");
+  }
+
+  /**
+   * Adds b and c to the cluster of a, whose --peers omits them, and then starts only a, with an
+   * empty disk. Returns why it is not ready, or null if it has created a cluster.
+   */
+  private @Nullable String restartEmptiedFirstNode(boolean losesWitnessDirectory)
+      throws IOException {
+    try {
+      cluster.startCluster("a");
+      cluster.selfListingIds.add("a");
+      cluster.addPeers("b", "c");
+      cluster.startNodes("b", "c");
+      cluster.waitUntilReplicated("a", 3);
+      cluster.appendEvents("a", 12);
+      cluster.stopAll();
+      StorageFiles.deleteDirectory(cluster.getDataDirectory("a"));
+      if (losesWitnessDirectory) {
+        StorageFiles.deleteDirectory(cluster.getWitnessDirectory());
+      }
+
+      cluster.startNode("a");
+
+      StatusService status = cluster.getNode("a").status();
+      cluster.waitUntil(
+          "the node has decided whether to create a cluster",
+          () -> String.valueOf(status.getNotReadyReason()).matches("null|.*--restore-from.*"));
+      return status.getNotReadyReason();
+    } catch (AssertionError e) {
+      throw new IllegalStateException("the setup failed", e);
+    }
   }
 
   /**
