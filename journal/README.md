@@ -154,6 +154,7 @@ Each file records one decision: the problem, every option with its numbers, what
 - [Audit of replication and storage](audit-replication.md)
 - [The audit's mocks measure their stalls](audit-stalls.md)
 - [A second reading of the checks that 0.3.0 changed](changed-checks-of-0-3-0.md)
+- [A second reading of the checks that 0.5.0 changed](changed-checks-of-0-5-0.md)
 - [Judging a run from outside](checker.md)
 - [Trials of deploys and the JSON binding](deploy-trials.md)
 - [Evidence that the wrong answers of 0.3.0 are gone](evidence-for-wrong-answers.md)

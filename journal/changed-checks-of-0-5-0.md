@@ -6,7 +6,7 @@ A second reader (a model) wrote none of these changes, and compared each existin
 
 **A rerun can charge an amount twice without an override.** The invoicing workload found that in seeds 1024000066 and 1024000093, and was then changed so that both versions take a carried amount at the same events. That is looser, and no rule justifies it: the manual says what the rebuilt state is, but not that it can repeat an effect. With that one condition reverted, 1 of the 200 seeds from 1024000000 fails (1024000093). `RerunStateTest.chargesAFeeOnceAfterARerun` shows it, and is expected to fail. The rerun refuses three events, accepts the fourth, and its rebuild restores a pending fee that the third has already charged. Without the rerun, the same deploy charges the fee once.
 
-**An upgrade can lose the output of a waiting event.** Seed 9000000369 fails with "event is lost by a commit", and passes without `HeadUpdater.recordBacklogTypes`, which is new in this release. An event of a declared type waits for a worker. Before feature version 4, a version that never runs drops the type. After it, another version declares the type again. `AddedTypes` knows only the declarations that were replaced under version 4, so it takes the type for an added one, and the event never has a first run. `UpgradeBacklogTest.runsTheEventAcrossAnUpgrade` shows it, and is expected to fail. The same steps pass under version 3 alone and under version 4 alone. No changed check hid this: the seed was 1 of 340 with an upgrade that ran for the next section.
+**An upgrade can lose the output of a waiting event.** Seed 9000000369 fails with "event is lost by a commit", and passes without `HeadUpdater.recordBacklogTypes`, which is new in this release. An event of a declared type waits for a worker. Before feature version 4, a version that never runs drops the type. After it, another version declares the type again. `AddedTypes` knows only the declarations that were replaced under version 4, so it takes the type for an added one, and the event never has a first run. `UpgradeBacklogTest.runsTheEventAcrossAnUpgrade` shows it, and [it is fixed](bugs/upgrade-omits-a-waiting-event-of-a-dropped-type.md). The same steps pass under version 3 alone and under version 4 alone. No changed check hid this: the seed was 1 of 340 with an upgrade that ran for the next section.
 
 ## Looser without a sufficient reason
 

@@ -9,7 +9,6 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * An event of a declared type waits for a worker. Version 2 drops the type but never runs, and
@@ -24,9 +23,6 @@ class UpgradeBacklogTest extends OperatorTestBase {
 
   /** Seed 9000000369 of the simulation has found this. */
   @Test
-  @ExpectedToFail(
-      value = "AddedTypes lacks the declarations that were replaced before feature version 4",
-      withExceptions = AssertionError.class)
   void runsTheEventAcrossAnUpgrade() {
     assertEventRuns(3, FeatureVersions.LATEST);
   }

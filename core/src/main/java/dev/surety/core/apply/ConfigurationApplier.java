@@ -70,6 +70,12 @@ public final class ConfigurationApplier {
               old.getProcessorsList(),
               configuration.getProcessorsList());
     }
+    if (!state.hasCommitted(Rule.ADDED_TYPES)
+        && Rule.ADDED_TYPES.holdsAt(configuration.getFeatureVersion())) {
+      deployments =
+          DeploymentRules.recordTypesAtUpgrade(
+              state.getDeployments(), deployments, configuration.getProcessorsList());
+    }
     if (state.isApplying(Rule.PAUSE_COUNTS)) {
       deployments = DeploymentRules.countPauses(deployments, old, configuration);
     }

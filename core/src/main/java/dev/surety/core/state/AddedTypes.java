@@ -79,6 +79,18 @@ public final class AddedTypes {
     deployment.clearReplacedTypes().addAllReplacedTypes(entries);
   }
 
+  /** Records every type that the processor has declared before {@code generation}. */
+  static void recordFormerTypes(
+      ProcessorDeployment.Builder deployment, ProcessorDefinition processor, long generation) {
+    DeclaredTypes former =
+        DeclaredTypes.newBuilder()
+            .setEnd(generation)
+            .addAllPatterns(deployment.getFormerEventTypesList())
+            .addAllPatterns(deployment.getRolledBackEventTypesList())
+            .build();
+    deployment.addReplacedTypes(0, addPatterns(former, Declarations.getPatterns(processor)));
+  }
+
   /**
    * Records the types that were replaced since {@code stored} was written.
    *

@@ -112,6 +112,23 @@ public final class DeploymentRules {
     return result.build();
   }
 
+  /**
+   * Before feature version 4, nothing has recorded when a type was dropped. So the backlogs at the
+   * upgrade count as appended under every type that their processor has declared.
+   */
+  public static Deployments recordTypesAtUpgrade(
+      Deployments old, Deployments next, List<ProcessorDefinition> processors) {
+    Deployments.Builder result = next.toBuilder();
+    for (int index = 0; index < processors.size(); index++) {
+      ProcessorDeployment.Builder deployment = result.getProcessorsBuilder(index);
+      if (deployment.getFormerEventTypesCount() > 0) {
+        AddedTypes.recordFormerTypes(deployment, processors.get(index), old.getGeneration() + 1);
+        deployment.setAwaitsFirstWorker(deployment.hasAbsenceGeneration());
+      }
+    }
+    return finishChange(old, result);
+  }
+
   /** Counts the pauses that begin with {@code next}. They start no generation. */
   public static Deployments countPauses(
       Deployments deployments, ClusterConfiguration old, ClusterConfiguration next) {
