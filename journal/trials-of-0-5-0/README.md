@@ -12,6 +12,9 @@ A find that has been fixed since has a file in [bugs/](../bugs), and [open/](ope
 - [Test of the fixes for reruns, rebuilds and canaries](fixes-of-reruns.md)
 - [Test of the fixes to effects, replies and accounts](fixes-of-replies.md)
 - [Second test of the fixes for the archive and for lost history](fixes-of-the-archive.md)
+- [Test of the fixes for budgets, membership and clocks](fixes-of-budgets-and-clocks.md)
+- [Test of the later fixes in the SDKs, the worker and the kits](later-fixes-of-the-sdks.md)
+- [Test of the repairs that followed the testers' finds](repairs-of-the-fixes.md)
 
 ## Not reproduced
 
