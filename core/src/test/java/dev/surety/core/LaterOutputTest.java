@@ -436,6 +436,24 @@ class LaterOutputTest extends OperatorTestBase {
   }
 
   @Test
+  void addedTypeRunsAnEventThatWaitedAcrossADeployWithTheSameTypes() {
+    appendEvents("order1", "renewal1");
+    fixture.deliveries.clear();
+    fixture.partition.removeWorker(fixture);
+    fixture.advanceTime(Duration.ofSeconds(1));
+    appendEvents("renewal2");
+    fixture.offerConfiguration(
+        next -> next.setProcessors(0, next.getProcessors(0).toBuilder().setStateVersion(9)));
+    fixture.advanceTime(Duration.ofSeconds(1));
+    appendEvents("renewal3");
+
+    deployVersion(2, "order", "renewal");
+    runWorker();
+
+    assertThat(listCalledTargets()).containsExactly("order1", "renewal2", "renewal3");
+  }
+
+  @Test
   void rebuildIncludesTheBacklogOfAnAddedTypeWithoutItsOutput() {
     appendEvents("order1", "renewal1");
     fixture.deliveries.clear();

@@ -283,12 +283,17 @@ final class PartitionFixture
   }
 
   void configure(UnaryOperator<ClusterConfiguration.Builder> change) {
-    configuration =
-        change.apply(configuration.toBuilder()).setVersion(configuration.getVersion() + 1).build();
-    partition.offerConfiguration(configuration);
+    offerConfiguration(change);
     partition.removeWorker(this);
     partition.addWorker(this);
     runUntilIdle();
+  }
+
+  /** Unlike {@link #configure}, connects no worker. */
+  void offerConfiguration(UnaryOperator<ClusterConfiguration.Builder> change) {
+    configuration =
+        change.apply(configuration.toBuilder()).setVersion(configuration.getVersion() + 1).build();
+    partition.offerConfiguration(configuration);
   }
 
   void advanceTime(Duration duration) {

@@ -82,7 +82,11 @@ public final class DeploymentRules {
     return finishChange(old, result);
   }
 
-  /** Records in {@code next} the event types that the change from {@code old} has replaced. */
+  /**
+   * Records in {@code next} the event types that the change from {@code old} has replaced. A
+   * handover during an absence counts even with the same types: it restarts each stream's absence
+   * offset, after which only the checkpoint's ranges show which records have waited for a worker.
+   */
   public static Deployments recordReplacedTypes(
       Deployments old,
       Deployments next,
@@ -92,6 +96,8 @@ public final class DeploymentRules {
     for (int index = 0; index < processors.size(); index++) {
       boolean isNew = index >= oldProcessors.size();
       if (!isNew
+          && old.getProcessors(index).getInheritedAbsencesCount()
+              == next.getProcessors(index).getInheritedAbsencesCount()
           && Declarations.haveSameTypes(oldProcessors.get(index), processors.get(index))
           && old.getProcessors(index)
               .getRolledBackEventTypesList()
