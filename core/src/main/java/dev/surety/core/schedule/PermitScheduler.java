@@ -221,6 +221,7 @@ final class PermitScheduler {
       for (Scope provider : providers.values()) {
         boolean wasFull = exceedsMemory(provider);
         removeIdleScopes(provider, nowNs);
+        provider.failingScopeCount = provider.countFailingScopes(nowNs);
         if (endPauses(provider, nowNs) || wasFull) {
           dispatchWaiters(provider, nowNs);
         }
@@ -402,10 +403,12 @@ final class PermitScheduler {
             > maxScopeBytes;
   }
 
+  /** Omits failing scopes: they can stay indefinitely, and would block the healthy ones as long. */
   private static long estimateInnerBytes(Scope scope) {
     return scope.parent != null
         ? 0
-        : scope.innerScopeCount * SCOPE_BYTES + scope.pauses.size() * PAUSE_BYTES;
+        : (scope.innerScopeCount - scope.failingScopeCount) * SCOPE_BYTES
+            + scope.pauses.size() * PAUSE_BYTES;
   }
 
   private void savePause(Scope scope, long nowNs) {

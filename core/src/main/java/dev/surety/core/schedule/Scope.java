@@ -60,6 +60,9 @@ final class Scope extends TimerQueue.Element {
   /** For a provider: the accounts and targets that have a scope. */
   int innerScopeCount;
 
+  /** For a provider: {@link #countFailingScopes} at the last sweep. */
+  int failingScopeCount;
+
   /** The provider's, by the id of an account or a target. */
   final Map<PermitScope, Pause> pauses;
 
@@ -450,6 +453,24 @@ final class Scope extends TimerQueue.Element {
         && health.getRetryNs() >= nowNs + Pause.MIN_REMAINING_NS
         && !health.hasFault()
         && getWaiterCount() + (pause == null ? 0 : pause.waiters.size()) <= Pause.MAX_WAITER_COUNT;
+  }
+
+  /** Counts the inner scopes that are failing or contain a failing one. */
+  int countFailingScopes(long nowNs) {
+    int count = 0;
+    for (Scope child : children.values()) {
+      int innerCount = child.countFailingScopes(nowNs);
+      count += innerCount + (innerCount > 0 || child.isFailing(nowNs) ? 1 : 0);
+    }
+    return count;
+  }
+
+  /** Whether a failure keeps this scope, other than a Retry-After that a {@link Pause} can hold. */
+  private boolean isFailing(long nowNs) {
+    return health.hasFault()
+        || (!health.isHealthy()
+            && pause == null
+            && health.getRetryNs() < nowNs + Pause.MIN_REMAINING_NS);
   }
 
   private boolean isSavedInPause(long nowNs) {

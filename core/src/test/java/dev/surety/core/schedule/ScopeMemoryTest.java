@@ -16,6 +16,7 @@ import java.util.Map;
 import org.assertj.core.api.InstanceOfAssertFactories;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Many accounts that each have one lane, and whose first call gets a Retry-After of a minute. */
@@ -80,6 +81,36 @@ class ScopeMemoryTest extends SchedulingFixture {
 
     time.runFor(50 * RETRY_AFTER_S);
     assertThat(callTimes.values()).hasSize(ACCOUNT_COUNT).allMatch(times -> times.size() == 2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "EVIDENCE_KIND_MISCONFIGURED, REFUSAL_SCOPE_ACCOUNT",
+    "EVIDENCE_KIND_MISCONFIGURED, REFUSAL_SCOPE_TARGET",
+    "EVIDENCE_KIND_THROTTLED, REFUSAL_SCOPE_ACCOUNT"
+  })
+  void refusedAccountsAboveTheLimitDoNotStopAHealthyAccount(EvidenceKind kind, RefusalScope scope) {
+    startCluster(1, createProvider());
+    SimulatedCluster.Node node = cluster.getNode(0);
+    node.permitNode.setMaxScopeBytes(1 << 20); // 256 scopes.
+    Evidence refusal = Evidence.newBuilder().setKind(kind).setScope(scope).build();
+    for (int index = 0; index < 400; index++) {
+      PermitRequest request = createRequest("p", "a" + index);
+      node.schedule(
+          0,
+          () ->
+              node.getPermits()
+                  .enqueue(
+                      request,
+                      permit -> {
+                        if (permit.tryStart()) {
+                          permit.complete(refusal);
+                        }
+                      }));
+    }
+    time.runFor(10);
+
+    assertThat(node.getPermits().tryAcquire(createRequest("p", "healthy"))).isNotNull();
   }
 
   private void requestFirstCalls() {
