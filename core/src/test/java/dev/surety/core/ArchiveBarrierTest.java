@@ -28,6 +28,7 @@ import dev.surety.protocol.OperatorRequest;
 import dev.surety.protocol.PartitionRequest;
 import dev.surety.protocol.PartitionResponse;
 import dev.surety.protocol.ReadOutcomesRequest;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -35,6 +36,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ArchiveBarrierTest extends EffectTestBase {
   static final ArchiveConfiguration BARRIER =
@@ -53,6 +55,32 @@ class ArchiveBarrierTest extends EffectTestBase {
     fixture.uploadLog();
 
     assertThat(getState("s")).isEqualTo(FULFILLED);
+  }
+
+  @Test
+  void sendsIfEachUploadTakesThreeSeconds() {
+    runWithSlowUploads(Duration.ofSeconds(3));
+
+    assertThat(countCalls(CALL_KIND_SEND)).isOne();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "An upload of over 3.5 s leaves no usable lease",
+      withExceptions = AssertionError.class)
+  void sendsIfEachUploadTakesFourSeconds() {
+    runWithSlowUploads(Duration.ofSeconds(4));
+
+    assertThat(countCalls(CALL_KIND_SEND)).isOne();
+  }
+
+  /** Records an obligation, and completes 30 consecutive uploads of {@code uploadDuration}. */
+  private void runWithSlowUploads(Duration uploadDuration) {
+    startWithStalledArchive(KEYS, EVIDENCE_KIND_APPLIED);
+    recordObligation("s");
+    for (int count = 0; count < 30; count++) {
+      fixture.uploadLog(uploadDuration);
+    }
   }
 
   @Test

@@ -319,6 +319,16 @@ final class PartitionFixture
     runUntilIdle();
   }
 
+  /** Uploads the entries that are applied now, while {@code duration} passes. */
+  void uploadLog(Duration duration) {
+    long index = partition.getAppliedIndex();
+    long startNs = ++nowNs;
+    advanceTime(duration);
+    archivedIndex = index;
+    uploadStartNs = startNs;
+    runUntilIdle();
+  }
+
   /** Continues from the archive's end in a new process, as a restore does. */
   void restoreArchive(UnaryOperator<ClusterConfiguration.Builder> change) {
     entries.subList((int) archivedIndex, entries.size()).clear();
