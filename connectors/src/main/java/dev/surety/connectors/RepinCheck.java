@@ -3,6 +3,7 @@ package dev.surety.connectors;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.surety.connectors.rest.RestConnector;
 import dev.surety.core.effect.ReplyDeclarations;
 import dev.surety.sdk.connector.Call;
 import dev.surety.sdk.connector.Connector;
@@ -46,8 +47,8 @@ final class RepinCheck {
     if (contract.repeatable()) {
       return "";
     }
-    ProviderRequest pinned =
-        buildRequest(connector, replaceSettings(connector, call, pinnedSettings));
+    Call pinnedCall = replaceSettings(connector, call, pinnedSettings);
+    ProviderRequest pinned = buildRequest(connector, pinnedCall);
     if (!pinned.getMethod().equals(request.getMethod())
         || !pinned.getPath().equals(request.getPath())) {
       return "they change the method or the path of its request";
@@ -55,20 +56,28 @@ final class RepinCheck {
     if (!pinned.getBody().equals(request.getBody())) {
       return "they change the body of its request";
     }
-    return findChangedHeader(connector, call, pinned, request)
+    return findChangedHeader(connector, pinnedCall, pinned, request)
         .or(() -> findChangedHeader(connector, call, request, pinned))
         .map(name -> "they change the header " + name + " of its request")
         .orElse("");
   }
 
-  /** Returns a header of {@code first} with a value of the obligation that {@code second} lacks. */
+  /**
+   * Returns a header of {@code first} with a value of the obligation that {@code second} lacks.
+   *
+   * @param call has the settings from which {@code first} was built
+   */
   private static Optional<String> findChangedHeader(
       Connector connector, Call call, ProviderRequest first, ProviderRequest second) {
     Map<String, String> others = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
     others.putAll(second.getHeaders());
     return first.getHeaders().entrySet().stream()
         .filter(header -> !header.getValue().equals(others.get(header.getKey())))
-        .filter(header -> hasObligationValue(connector, call, header.getValue()))
+        .filter(
+            header ->
+                (connector instanceof RestConnector rest
+                        && rest.hasObligationPlaceholder(call, header.getKey()))
+                    || hasObligationValue(connector, call, header.getValue()))
         .map(Map.Entry::getKey)
         .findFirst();
   }

@@ -131,6 +131,9 @@ class RestConnectorTest {
           200 | Warning: {"ok":false}           | UNKNOWN       |
           200 | ''                              | APPLIED       |
           200 | OK                              | APPLIED       |
+          200 | Sent to <a@example.com>         | APPLIED       |
+          200 | ' <!DOCTYPE html><p>Sign in'    | UNKNOWN       |
+          200 | Notice: <error>denied</error>   | UNKNOWN       |
           422 | <html>                          | INVALID       |
           201 | {"state":"applied"}             | UNKNOWN       |
           402 | {"state":"declined"}            | REFUSED       |
@@ -425,6 +428,28 @@ class RestConnectorTest {
         createEntries(contract, "method: POST, success: {statuses: [201]}, " + request));
 
     assertThat(fixture.findRepinConflict(pinned)).isEqualTo(conflict);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "INV{payload.a}, INVOICE{payload.a}, true",
+    "{target}{payload.a}, {payload.a}{target}, true",
+    "INV{payload.a}, constant, true",
+    "constant, INV{payload.a}, true",
+    "INV{payload.a}, INV{payload.a}, false",
+    "v1, v2, false"
+  })
+  void repinRejectsAChangedHeaderWithAPlaceholder(
+      String pinnedValue, String currentValue, boolean expectsConflict) {
+    String contract = "key_retention: 1h, " + LIFETIME;
+    String operation = POST + ", idempotent: true, headers: {K: '%s'}";
+    fixture.configure(createEntries(contract, operation.formatted(pinnedValue)));
+    ProviderDefinition pinned = fixture.provider;
+
+    fixture.configure(createEntries(contract, operation.formatted(currentValue)));
+
+    assertThat(fixture.findRepinConflict(pinned))
+        .isEqualTo(expectsConflict ? "they change the header K of its request" : "");
   }
 
   @Test

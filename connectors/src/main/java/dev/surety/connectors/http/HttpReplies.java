@@ -13,6 +13,7 @@ import dev.surety.sdk.connector.ProviderResponse;
 import dev.surety.sdk.connector.Setting;
 import java.io.IOException;
 import java.util.Map;
+import java.util.regex.Pattern;
 
 /**
  * How the connectors {@code http} and {@code rest} read a response of an API that they do not know.
@@ -31,6 +32,9 @@ public final class HttpReplies {
           Evidence.Scope.TARGET,
           "provider",
           Evidence.Scope.PROVIDER);
+
+  /** Content-Type is no criterion, since many servers send "OK" as text/html. */
+  private static final Pattern JSON_OR_MARKUP = Pattern.compile("[{\\[]|</|^[\\s\\uFEFF]*+<");
 
   private HttpReplies() {}
 
@@ -55,10 +59,9 @@ public final class HttpReplies {
     return container.isContainerNode() && !container.isEmpty();
   }
 
-  /** Whether the body is whole, and is text in which no JSON document can start. */
+  /** Whether the body is whole, and is text without markup in which no JSON document can start. */
   public static boolean isPlainText(ProviderResponse response) {
-    return !response.isPruned()
-        && response.getBody().chars().noneMatch(next -> next == '{' || next == '[');
+    return !response.isPruned() && !JSON_OR_MARKUP.matcher(response.getBody()).find();
   }
 
   public static void validateThrottleScope(String value) {

@@ -126,6 +126,13 @@ public final class RestConnector implements Connector, PayloadSchema, Structured
         .rejectUnusedFields(new CallValues(call), getHeaders(call), Integer.MAX_VALUE);
   }
 
+  /** Whether the template of the send's header {@code name} has a placeholder other than token. */
+  public boolean hasObligationPlaceholder(Call call, String name) {
+    Template template =
+        getOperation(call).request().headers().getOrDefault(name, getHeaders(call).get(name));
+    return template != null && !template.placeholders().stream().allMatch(Template.TOKEN::equals);
+  }
+
   /** Returns a warning with its remedy if one unanswered request can hold a lane for hours. */
   public static Optional<String> findLongHoldWarning(ProviderDefinition provider) {
     if (!provider.getConnector().equals(ReplyDeclarations.REST_CONNECTOR)
