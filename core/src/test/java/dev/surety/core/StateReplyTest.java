@@ -262,6 +262,36 @@ class StateReplyTest extends EffectTestBase {
     fixture.advanceTime(Duration.ofHours(1));
   }
 
+  @ParameterizedTest
+  @CsvSource({"EVIDENCE_KIND_APPLIED, fulfilled/none", "EVIDENCE_KIND_DECLINED, failed/declined"})
+  void declinedStateOfAcceptedWorkCountsOnlyAfterTheLapse(
+      EvidenceKind laterReply, String expectedState) {
+    startPartition(LOOKUP, EVIDENCE_KIND_PENDING, EvidenceKind.EVIDENCE_KIND_DECLINED);
+    fixture.replyTemplate = call -> STATE;
+    recordObligation("s");
+
+    advanceSeconds(14);
+    assertThat(getState("s")).isEqualTo("accepted");
+
+    setReplies(EVIDENCE_KIND_PENDING, laterReply);
+    advanceSeconds(30);
+    assertThat(getState("s")).isEqualTo(expectedState);
+    assertThat(countCalls(CALL_KIND_SEND)).isOne();
+  }
+
+  @Test
+  void declinedStateSettlesWorkThatWasPendingForDays() {
+    startPartition(LOOKUP, EVIDENCE_KIND_PENDING, EVIDENCE_KIND_PENDING);
+    fixture.replyTemplate = call -> STATE;
+    recordObligation("s");
+    advanceSeconds(2 * 86_400);
+
+    setReplies(EVIDENCE_KIND_PENDING, EvidenceKind.EVIDENCE_KIND_DECLINED);
+    advanceSeconds(3_600);
+
+    assertThat(getState("s")).isEqualTo("failed/declined");
+  }
+
   private String getSettingsId(String stream) {
     return fixture.getObligation(stream, 1).getPinnedSettingsId();
   }

@@ -261,7 +261,10 @@ public final class EvidenceRules {
     return keepOpen(obligation);
   }
 
-  /** Until its request has lapsed, the state of a resource can be that of other work. */
+  /**
+   * Until its request has lapsed, the state of a resource can be that of other work. An acceptance
+   * shows that the request has arrived, but not that a lookup reflects it.
+   */
   private static boolean mayShowEarlierDenial(
       OpenObligation obligation, Contract contract, Evidence evidence) {
     return evidence.getReportsState()
@@ -269,8 +272,6 @@ public final class EvidenceRules {
         && (evidence.getKind() == EvidenceKind.EVIDENCE_KIND_DECLINED
             || evidence.getKind() == EvidenceKind.EVIDENCE_KIND_ABORTED)
         && contract.hasRequestLifetimeMs()
-        && !(EffectRules.isAcceptanceConfirmed(obligation)
-            && EffectRules.hasAcknowledgedSend(obligation))
         && !Attempts.haveLapsed(obligation, evidence.getLapsedAttemptNumbersList());
   }
 
