@@ -88,3 +88,11 @@ The second attempt left its sender 1,855 ms after it had started, and was lost. 
 | The leader waits on its monotonic clock | Passes, but with another schedule, which proves nothing |
 
 The second half had no directed test. `UnconfirmedAcceptanceTest.wallClockStepDoesNotAbortACallBeforeItsDeadline` now fails if the wall clock decides again.
+
+## Two lost events in fresh seeds
+Both were an `event is lost by a commit`, and bugs of the rule for added types, which no release has. After both fixes, seeds 434000 to 434799 had no violation on `473b4ef2`.
+
+| Seed | Among | Cause | Evidence |
+|---|---|---|---|
+| 431001 | 700 seeds on `12ff3f72` | [Two deploys in one absence](bugs/second-deploy-in-an-absence-drops-waiting-events.md) | With the fix, the stream has the same commands up to the failing commit, which now includes the event |
+| 432855 | 1,200 seeds with that fix | [A type dropped before the upgrade](bugs/upgrade-omits-a-waiting-event-of-a-dropped-type.md) | It also fails on `12ff3f72`. With only `b2bb445c` added, the commit includes the event |
