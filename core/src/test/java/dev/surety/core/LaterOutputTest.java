@@ -537,6 +537,37 @@ class LaterOutputTest extends OperatorTestBase {
     assertThat(runAction(BULK_ACTION_RERUN)).containsExactly("later_output");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"charge", "timer"})
+  void rerunRemovesTheDiscardedTimersOfAnEarlierRerun(String kind) {
+    processWithoutOutput("order1");
+    code =
+        (event, output) -> output.addTimerChangesBuilder().setName("old").setDueAtMs(FAR_FUTURE_MS);
+    runAction(BULK_ACTION_RERUN);
+    runWorker();
+    deployVersion(2, "order", "other");
+    code = (event, output) -> addOutput(kind, event, output);
+    assertThat(runAction(BULK_ACTION_RERUN)).containsExactly("");
+    runWorker();
+
+    assertThat(runAction(BulkAction.BULK_ACTION_RESTORE_TIMERS))
+        .hasSize(kind.equals("timer") ? 1 : 0);
+  }
+
+  @Test
+  void rerunKeepsADiscardedTimerThatAnotherEventHasReplaced() {
+    processWithoutOutput("order1", "other1");
+    code = (event, output) -> addOutput("timer", event, output);
+    runAction(BULK_ACTION_RERUN);
+    runWorker();
+    deployVersion(2, "order");
+    code = (event, output) -> {};
+    assertThat(runAction(BULK_ACTION_RERUN)).containsExactly("");
+    runWorker();
+
+    assertThat(runAction(BulkAction.BULK_ACTION_RESTORE_TIMERS)).containsExactly("");
+  }
+
   @Test
   void listsTheBacklogOfAnAddedTypeAsBehind() {
     failsEvent = event -> true;

@@ -30,6 +30,16 @@ public final class DiscardedTimers {
     return state.store.get(key, PendingTimer.parser()) == null ? "" : "pending";
   }
 
+  /** Removes the timer {@code name} only if the event at {@code sourceOffset} has set it. */
+  public static void removeEventTimer(
+      StreamWriter stream, String processorId, String name, long sourceOffset) {
+    Key key = stream.keys.createKey(Table.DISCARDED_TIMERS, processorId, name);
+    PendingTimer timer = stream.store.get(key, PendingTimer.parser());
+    if (timer != null && timer.getOrigin().getSourceOffset() == sourceOffset) {
+      removeTimer(stream, processorId, name);
+    }
+  }
+
   static void addTimer(StreamWriter stream, String processorId, String name, PendingTimer timer) {
     stream.store.insert(stream.keys.createKey(Table.DISCARDED_TIMERS, processorId, name), timer);
     stream.countDiscardedTimer(timer, 1);

@@ -1,5 +1,6 @@
 package dev.surety.core.rerun;
 
+import dev.surety.core.processor.DiscardedTimers;
 import dev.surety.core.processor.EventOutputs;
 import dev.surety.core.processor.TimerApplier;
 import dev.surety.core.state.DerivedIds;
@@ -10,6 +11,7 @@ import dev.surety.protocol.IndirectOutput;
 import dev.surety.protocol.InputValidator;
 import dev.surety.protocol.Limits;
 import dev.surety.protocol.OperatorAction;
+import dev.surety.protocol.RerunMark;
 import dev.surety.protocol.StreamRecord;
 import dev.surety.protocol.TimerChange;
 import dev.surety.protocol.TraceContext;
@@ -25,15 +27,24 @@ import java.util.Objects;
 final class DiscardedOutputs {
   private DiscardedOutputs() {}
 
-  /** Lists the new timers as discarded, and appends the action discard_output. */
+  /**
+   * Lists the new timers as discarded, instead of those that {@code mark} names from an earlier
+   * rerun, and appends the action discard_output.
+   */
   static void recordOutput(
       StreamWriter stream,
       Commit commit,
       EventOutput output,
       StreamRecord origin,
       DerivedIds ids,
-      TraceContext trace) {
+      TraceContext trace,
+      RerunMark.Builder mark) {
     String processorId = commit.getCondition().getProcessorId();
+    // This run may do their work in another way, which a restore would repeat.
+    for (String name : mark.getDiscardedTimerNamesList()) {
+      DiscardedTimers.removeEventTimer(stream, processorId, name, output.getSourceOffset());
+    }
+    mark.clearDiscardedTimerNames();
     IndirectOutput first =
         Objects.requireNonNullElse(
             IndirectOutputs.findOutput(stream, processorId, output.getSourceOffset()),
@@ -65,6 +76,7 @@ final class DiscardedOutputs {
               trace,
               origin);
       if (change.hasDueAtMs()) {
+        mark.addDiscardedTimerNames(change.getName());
         descriptions.add("timer \"%s\"".formatted(change.getName()));
       } else if (isPending) {
         descriptions.add("cancellation of timer \"%s\"".formatted(change.getName()));

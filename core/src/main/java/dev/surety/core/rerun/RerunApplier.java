@@ -297,7 +297,8 @@ public final class RerunApplier {
         }
       }
       result.addAllObligationOffsets(
-          recordObligations(stream, new SupersedeKeyScan(stream, previous), commit, output));
+          recordObligations(
+              stream, new SupersedeKeyScan(stream, previous), commit, output, result));
     }
     stream.store.put(RerunRules.createKey(stream.keys, processorId, offset), result.build());
   }
@@ -313,7 +314,11 @@ public final class RerunApplier {
 
   /** Returns their offsets. The emitted events and timers of {@code output} are discarded. */
   private static List<Long> recordObligations(
-      StreamWriter stream, SupersedeKeyScan scan, Commit commit, EventOutput output) {
+      StreamWriter stream,
+      SupersedeKeyScan scan,
+      Commit commit,
+      EventOutput output,
+      RerunMark.Builder mark) {
     String processorId = commit.getCondition().getProcessorId();
     long sourceOffset = output.getSourceOffset();
     StreamRecord source = stream.state.log.getRecord(stream.keys, sourceOffset);
@@ -364,7 +369,7 @@ public final class RerunApplier {
       offsets.add(offset);
     }
     if (stream.state.isApplying(Rule.LATER_OUTPUTS)) {
-      DiscardedOutputs.recordOutput(stream, commit, output, origin, ids, trace);
+      DiscardedOutputs.recordOutput(stream, commit, output, origin, ids, trace, mark);
     }
     return offsets;
   }
