@@ -54,7 +54,7 @@ class DroppedStateTest extends BuildTestBase {
     assertThat(getCheckpoint().getHasStateFields()).isFalse();
   }
 
-  /** The state is deleted in several pages, and above 8,192 paths it is compared by its hash. */
+  /** The state is deleted in several pages, and above 8,192 keys it is compared by its hash. */
   @ParameterizedTest
   @CsvSource({"3000, true", "3000, false", "9000, true", "9000, false"})
   void largeStateParksOnlyIfItHasLostAKey(int keyCount, boolean dropsKey) {
@@ -69,6 +69,28 @@ class DroppedStateTest extends BuildTestBase {
     processEvents("usage2");
 
     assertThat(getFailure().getParked()).isEqualTo(dropsKey);
+  }
+
+  /** The rerun also changes a value. Above 4,094 ids, the list is compared by its digest. */
+  @ParameterizedTest
+  @CsvSource({
+    "4200, 0, 4200, false",
+    "20000, 0, 20000, false",
+    "4000, 0, 20000, false",
+    "4200, 0, 4199, true",
+    "4200, 0, 4000, true",
+    "4200, 1, 4201, true"
+  })
+  void longListParksOnlyIfItHasLostAnElement(
+      int idCount, int newStartId, int newEndId, boolean parks) {
+    deployWorker(new Worker(2, 0, 2, createIdList(20, 0, idCount)));
+    processEvents("usage1");
+    rerunEvents(deployWorker(new Worker(3, 0, 3, createIdList(2, newStartId, newEndId))));
+
+    deployWorker(new Worker(4, 0, 4, List.of()));
+    processEvents("usage2");
+
+    assertThat(getFailure().getParked()).isEqualTo(parks);
   }
 
   @Test
@@ -92,6 +114,11 @@ class DroppedStateTest extends BuildTestBase {
 
     Worker fixed = deployWorker(new Worker(3, 3, 3, createCounter(1)));
     assertThat(fixed.replayedOffsets).containsExactly(0L);
+  }
+
+  private static List<StateEntry> createIdList(int total, int startId, int endId) {
+    List<Integer> ids = IntStream.range(startId, endId).boxed().toList();
+    return List.of(createEntry("k", "{\"total\":%d,\"ids\":%s}".formatted(total, ids)));
   }
 
   private static StateEntry createEntry(String key, String json) {

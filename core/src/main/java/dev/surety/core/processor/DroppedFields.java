@@ -16,7 +16,7 @@ import java.util.function.Supplier;
  * Records whether a rebuild under an unchanged state version has dropped a key or a field. The code
  * that stored it can return under any version, so every other build then parks. A changed value is
  * no loss, because a fix changes values on purpose. Only in a state that is too large to list does
- * every change count.
+ * every change count, and likewise in an array that is too long to list.
  */
 public final class DroppedFields {
   private static final int MAX_PATH_COUNT = 8192;
@@ -73,16 +73,14 @@ public final class DroppedFields {
       return false;
     }
     StateFields stored = loadFields(stream, rebuilt.getProcessorId());
-    SortedSet<Long> hashes = new TreeSet<>();
+    SortedSet<Long> missingHashes = new TreeSet<>(stored.getPathHashesList());
     boolean isComparable =
         !stored.getIncomplete()
             && !rebuilt.hasUnmergedChanges()
             && rebuilt.getStateBytes() <= MAX_STATE_BYTES
             && rebuilt.getSpilledEntryCount() <= MAX_PATH_COUNT
-            && StatePaths.addHashes(
-                stream.state.getProcessorState(stream.keys, rebuilt), hashes, 2 * MAX_PATH_COUNT);
-    List<Long> missingHashes =
-        stored.getPathHashesList().stream().filter(hash -> !hashes.contains(hash)).toList();
+            && StatePaths.removeHashes(
+                stream.state.getProcessorState(stream.keys, rebuilt), missingHashes);
     boolean hasDropped =
         isComparable
             ? !missingHashes.isEmpty()
