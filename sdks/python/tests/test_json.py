@@ -20,6 +20,7 @@ from pydantic import (
     RootModel,
     SecretStr,
     SerializeAsAny,
+    WrapSerializer,
     computed_field,
     create_model,
     field_serializer,
@@ -30,6 +31,7 @@ from pydantic.alias_generators import to_camel
 from typing_extensions import TypedDict
 
 from surety import ProcessorContext, StateKey, format_json, parse_json
+from surety._json import format_payload
 from surety.client import NewEvent
 from surety.client._records import format_event
 
@@ -372,3 +374,49 @@ class Webhook(BaseModel):
 )
 def test_complete_data_keeps_the_json_of_earlier_releases(data, expected):
     assert append_data(data).decode() == f'{{"id":"1","type":"type","data":{expected}}}'
+
+
+@pytest.mark.parametrize("when_used", ["always", "json"])
+def test_a_wrap_serializer_decides_only_for_the_decimals_that_it_formats(when_used):
+    class Bill(BaseModel):
+        amount: Decimal
+        model_text: Decimal
+        field_text: Annotated[Decimal, WrapSerializer(lambda it, _: str(it), when_used=when_used)]
+        fees: list[Decimal]
+        total: Total
+        parent: "Bill | None" = None
+
+        @field_serializer("fees", mode="wrap", when_used=when_used)
+        def format_fees(self, fees, serialize, info):
+            return serialize(fees)
+
+        @model_serializer(mode="wrap", when_used=when_used)
+        def omit_none(self, serialize):
+            members = {name: it for name, it in serialize(self).items() if it is not None}
+            return members | {"model_text": str(self.model_text)}
+
+    amount = Decimal("1.50")
+    bill = Bill(amount=amount, model_text=amount, field_text=amount, fees=[amount], total=Total(amount))
+    expected = b'{"amount":1.50,"model_text":"1.50","field_text":"1.50","fees":[1.50],"total":{"amount":1.50}}'
+    assert format_payload(bill) == format_json(bill) == StateKey("key", Bill).encode_value(bill) == expected
+    assert format_payload(bill.model_copy(update={"parent": bill})) == b'%b,"parent":%b}' % (expected[:-1], expected)
+
+
+@pytest.mark.parametrize("when_used", ["always", "json"])
+def test_a_wrap_serializer_does_not_hide_the_fields_of_a_subclass(when_used):
+    class DiscountedCharge(Charge):
+        discount_cents: int
+
+    class Bill(BaseModel):
+        item: Charge
+        note: str | None = None
+
+        @model_serializer(mode="wrap", when_used=when_used)
+        def omit_none(self, serialize):
+            return {name: it for name, it in serialize(self).items() if it is not None}
+
+    field_type = Annotated[Charge, WrapSerializer(lambda it, serialize: serialize(it), when_used=when_used)]
+    for create_payload in (lambda it: Bill(item=it), lambda it: wrap_value(field_type, it)):
+        assert format_payload(create_payload(Charge(cents=1))) == b'{"item":{"cents":1}}'
+        with pytest.raises(ValueError, match=r"DiscountedCharge\.discount_cents: is not written"):
+            format_payload(create_payload(DiscountedCharge(cents=2, discount_cents=1)))

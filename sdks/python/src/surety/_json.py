@@ -15,9 +15,11 @@ from typing import Any
 from uuid import UUID
 
 from pydantic import Secret, SecretBytes, SecretStr, TypeAdapter
+from pydantic_core import SchemaSerializer
 
 from surety._comparison import Comparison, DifferenceError
 from surety._schemas import (
+    _CLASS_SCHEMA_TYPES,
     WHOLE_VALUE,
     Schema,
     Serializers,
@@ -28,6 +30,7 @@ from surety._schemas import (
     pair_members,
     unwrap_root,
 )
+from surety._wrap_serializers import create_tracing_serializer, restore_decimals
 
 _MAX_EXACT_INTEGER = 2**53
 _NUMBER_SHAPES = bytes.maketrans(b"123456789.E]} \t\r\n", b"0000000000e,,,,,,")
@@ -174,6 +177,8 @@ class _Correction:
     # Their order depends on the process's hash seed, unless they hold numbers, which keep the order of release 0.4.0.
     sorts_sets: bool = False
     requires_every_field: bool = False
+    # False below a JSON-only wrap serializer, where `restore_decimals` has decided.
+    restores_decimals: bool = True
 
     def correct_member(self, name: str, value: object, converted: Any, serializers: Serializers) -> Any:
         if self.requires_every_field and name in serializers.unchecked_names:
@@ -184,7 +189,7 @@ class _Correction:
         if type(value) in _PLAIN_TYPES:
             return converted
         if isinstance(value, Decimal) and converted == str(value):
-            return value
+            return value if self.restores_decimals else converted
         if isinstance(value, float) and not math.isfinite(value):
             return value  # pydantic writes null, and the encoder refuses this.
         if isinstance(value, timedelta) and isinstance(converted, str):
@@ -212,12 +217,32 @@ class _Correction:
 
     def _correct_instance(self, value: Any, converted: Any) -> Any:
         serializers = get_class_format(type(value)).serializers
-        root = unwrap_root(value)
+        if serializers.json_wrap_names or (serializers.wrap_names and self.requires_every_field):
+            converted = self._correct_wrapped_values(value, converted)
         if WHOLE_VALUE in serializers.json_only_names:
             return converted
         if WHOLE_VALUE in serializers.other_names:
             dumped = get_codec(Any).dump_value(value, "python", self.round_trip)
             return converted if dumped is value else self._correct_value(dumped, converted, serializers)
+        return self._correct_fields(value, converted)
+
+    def _correct_wrapped_values(self, value: Any, converted: Any) -> Any:
+        value_type: type = type(value)
+        serializer = _get_tracing_serializer(value_type, replace(self, sorts_sets=False))
+        traced = serializer.to_python(value, mode="json", by_alias=True, round_trip=self.round_trip, warnings=False)
+        if self.requires_every_field and isinstance(traced, dict) and isinstance(converted, dict):
+            _require_every_field(value, traced.keys() - converted.keys())
+        return restore_decimals(converted, traced)
+
+    def correct_handler_result(self, schema: Schema, value: object, converted: Any) -> Any:
+        """Corrects what pydantic writes for `value` without the wrap serializer of `schema`."""
+        if schema["type"] in _CLASS_SCHEMA_TYPES and is_class_instance(value):
+            return self._correct_fields(value, converted)
+        return self.correct_member(WHOLE_VALUE, value, converted, find_serializers({**schema, "serialization": None}))
+
+    def _correct_fields(self, value: Any, converted: Any) -> Any:
+        serializers = get_class_format(type(value)).serializers
+        root = unwrap_root(value)
         if root is not value or not isinstance(converted, dict):
             return converted if root is value else self._correct_value(root, converted, serializers)
         members = dict(pair_members(value, converted))
@@ -229,7 +254,16 @@ class _Correction:
             for name, member in dumped.items() if isinstance(dumped, dict) else ():
                 if name not in members or name in serializers.other_names:
                     members[name] = member
-        return {name: self.correct_member(name, members.get(name), it, serializers) for name, it in converted.items()}
+        corrected = {}
+        for name, it in converted.items():
+            correction = replace(self, restores_decimals=False) if name in serializers.json_wrap_names else self
+            corrected[name] = correction.correct_member(name, members.get(name), it, serializers)
+        return corrected
+
+
+@lru_cache(maxsize=1024)
+def _get_tracing_serializer(value_type: type, correction: _Correction) -> SchemaSerializer:
+    return create_tracing_serializer(value_type, correction.correct_handler_result)
 
 
 @dataclass(frozen=True)

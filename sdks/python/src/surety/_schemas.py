@@ -28,6 +28,9 @@ class Serializers:
     unchecked_names: set[str] = field(default_factory=set)
     # Those that apply in every mode.
     other_names: set[str] = field(default_factory=set)
+    # Of all these, the ones in wrap mode, and those of them that apply only to JSON.
+    wrap_names: set[str] = field(default_factory=set)
+    json_wrap_names: set[str] = field(default_factory=set)
 
     def has_name(self, name: str) -> bool:
         return name in self.json_only_names or name in self.other_names
@@ -65,6 +68,14 @@ def list_schemas(schema: object) -> Iterator[Schema]:
         yield from list_schemas([it for key, it in schema.items() if not (is_schema and key in _DATA_KEYS)])
 
 
+def is_json_only(serialization: Schema) -> bool:
+    return str(serialization.get("when_used")).startswith("json")
+
+
+def is_user_wrap_serializer(serialization: Schema) -> bool:
+    return serialization.get("type") == "function-wrap" and not _is_builtin(serialization["function"])
+
+
 def find_serializers(schema: object, name: str = WHOLE_VALUE, found: Serializers | None = None) -> Serializers:
     found = found or Serializers()
     if isinstance(schema, list | tuple):
@@ -74,8 +85,12 @@ def find_serializers(schema: object, name: str = WHOLE_VALUE, found: Serializers
         serialization = schema.get("serialization") or {}
         is_class = schema.get("type") in _CLASS_SCHEMA_TYPES
         function = serialization.get("function")
+        if is_user_wrap_serializer(serialization) and not is_class:
+            found.wrap_names.add(name)
+            if is_json_only(serialization):
+                found.json_wrap_names.add(name)
         if function and not _is_builtin(function):
-            if not serialization.get("when_used", "always").startswith("json"):
+            if not is_json_only(serialization):
                 found.other_names.add(name)
             elif "type" not in schema or (serialization["type"] == "function-plain" and _is_decimal_field(schema)):
                 found.json_only_names.add(name)
