@@ -1,7 +1,7 @@
 /** Reads parsed JSON with a schema, into a value that shares nothing with another and that has lost no digit. */
 
 import type { z } from 'zod';
-import { formatJson, isPlainObject, parseJson } from './json.ts';
+import { formatJson, hidesFields, isPlainObject, parseJson } from './json.ts';
 import { requireValid } from './validation.ts';
 
 const LONG_FRACTION = /:\d\d[.,]\d{3}0*[1-9]/;
@@ -46,7 +46,7 @@ function recreateValue<T>(schema: z.ZodType<T>, value: T, path: string): T {
     return schema.parse(parseJson(formatJson(schema.encode(value))));
   } catch (cause) {
     throw new TypeError(
-      `${path}: a default has an instance of a class, which every reader would share. Pass a function that creates it, or freeze it`,
+      `${path}: a default has an instance of a class, which every reader would share. Pass a function that creates it, or freeze it and every object in it`,
       { cause },
     );
   }
@@ -130,7 +130,7 @@ class ResultCheck {
     const isCollection = Array.isArray(value) || isPlainObject(value) || value instanceof Set || value instanceof Map;
     const canCopy =
       isCollection && (Array.isArray(value) || isPlainObject(value) || [Set, Map].includes(value.constructor as never));
-    this.hasSharedInstance ||= isShared && !canCopy && !Object.isFrozen(value);
+    this.hasSharedInstance ||= isShared && !canCopy && !isImmutable(value, new Set());
     if ((isOfScalar && !isCollection) || ArrayBuffer.isView(value) || this.#ancestors.includes(value)) return value;
     this.#ancestors.push(value);
     const result = this.#checkMembers(value, input, isShared);
@@ -170,6 +170,18 @@ class ResultCheck {
     this.hasOtherDate ||= input !== date.toJSON();
     return this.#sharedObjects.has(date) && date.constructor === Date ? new Date(date) : date;
   }
+}
+
+/** `Object.freeze` is shallow, and does not protect private fields or the contents of a built-in container. */
+function isImmutable(value: unknown, visited: Set<unknown>): boolean {
+  if (typeof value !== 'object' || value === null || visited.has(value)) return true;
+  visited.add(value);
+  if ([Date, Map, Set, ArrayBuffer].some((type) => value instanceof type) || ArrayBuffer.isView(value)) return false;
+  return (
+    Object.isFrozen(value) &&
+    !hidesFields(Object.getPrototypeOf(value)) &&
+    Reflect.ownKeys(value).every((name) => isImmutable(Object.getOwnPropertyDescriptor(value, name)?.value, visited))
+  );
 }
 
 function copyMembers(value: object): object {

@@ -147,7 +147,7 @@ function formatValue(value: unknown, path: string, depth: number): string {
 }
 
 /** Only the source of a class shows that it has private fields. */
-function hidesFields(prototype: object | null): boolean {
+export function hidesFields(prototype: object | null): boolean {
   if (prototype === null || Object.getPrototypeOf(prototype) === null) return false;
   return PRIVATE_FIELD_USE.test(String(prototype.constructor)) || hidesFields(Object.getPrototypeOf(prototype));
 }

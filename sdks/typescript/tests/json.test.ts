@@ -2,6 +2,7 @@ import assert from 'node:assert/strict';
 import { test } from 'node:test';
 import { bigInteger, decimal, defineStateKey, formatJson, JsonNumber, parseJson } from '@surety/sdk';
 import { z } from 'zod';
+import { decodeJson } from '../src/decoding.ts';
 import { normalizeNumber } from '../src/json.ts';
 
 test('a number is a number only if that is exact', () => {
@@ -139,4 +140,26 @@ test('no two results share an instance of a class from a default', () => {
   });
   const key = defineStateKey('a', z.object({ basket: Items.default(new Basket()) }));
   for (let count = 0; count < 2; count++) assert.equal(key.decodeValue({}).basket.items.push('item'), 1);
+});
+
+test('a frozen default with a mutable member is not shared', () => {
+  class Basket {
+    readonly items: string[];
+    constructor(items: string[]) {
+      this.items = items;
+    }
+  }
+  const basket = Object.freeze(new Basket([]));
+  const codec = z.codec(z.array(z.string()), z.instanceof(Basket), {
+    decode: (items) => new Basket(items),
+    encode: (it) => it.items,
+  });
+  const schema = z.object({ basket: codec.default(basket) });
+  decodeJson(schema, {}, 'value').basket.items.push('item');
+  assert.deepEqual(decodeJson(schema, {}, 'value').basket.items, []);
+
+  const schemaWithoutCodec = z.object({ basket: z.instanceof(Basket).default(basket) });
+  assert.throws(() => decodeJson(schemaWithoutCodec, {}, 'value'), /every reader would share/);
+  Object.freeze(basket.items);
+  assert.equal(decodeJson(schemaWithoutCodec, {}, 'value').basket, basket);
 });
