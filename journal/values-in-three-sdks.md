@@ -43,6 +43,6 @@ So a rollback costs more than before, and other events little more.
 ## Changes that are still silent
 
 - An edited copy of an element that moves to another identified parent loses its unknown fields. A mutated instance fails.
-- A sorted map's mark is lost through another language, under `Object` and in buffered tokens. An `EnumSet` under `Set` loses its order.
+- A sorted map's mark is lost through another language, and through a worker of 0.4.0. An `EnumSet` under `Set` loses its order.
 - `z.coerce.number()` and `z.coerce.string()` convert a null. The private fields of a class that was compiled below ES2022 are not seen.
 - Python's `model_fields_set` is not kept.

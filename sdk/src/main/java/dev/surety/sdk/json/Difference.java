@@ -21,6 +21,10 @@ record Difference(String path, String cause) {
       new Difference(
           "",
           "it is read back in insertion order and without a capacity. Use a map in insertion order and an unbounded queue, and reorder or bound them in your code");
+  static final Difference UNSORTED_COPY =
+      new Difference(
+          "",
+          "it is sorted, and is read back unsorted. Declare it as SortedMap or SortedSet, or store a LinkedHashMap or LinkedHashSet");
   static final Difference NULL_OPTIONAL =
       new Difference("", "a null Optional is read back as an empty one. Use Optional.empty()");
   static final Difference LOST_VALUE =

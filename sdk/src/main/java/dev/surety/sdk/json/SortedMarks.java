@@ -57,6 +57,13 @@ public final class SortedMarks {
     return false;
   }
 
+  /** Returns whether the current token of {@code parser}, which reads {@code json}, has a mark. */
+  public static boolean isMarked(JsonParser parser, byte[] json) {
+    // The location is not that of the container if Jackson has buffered its tokens.
+    long index = parser.currentTokenLocation().getByteOffset();
+    return index >= 0 && index + 1 < json.length && json[(int) index + 1] == MARK;
+  }
+
   /** Writes {@code value}, with a mark in each container that {@code needsMark}. */
   public static byte[] writeValue(ObjectWriter writer, Object value, Predicate<Object> needsMark) {
     var output = new ByteArrayOutputStream();
@@ -181,10 +188,7 @@ public final class SortedMarks {
     @Override
     public Object deserialize(JsonParser parser, DeserializationContext context)
         throws IOException {
-      byte[] json = (byte[]) context.getAttribute(SortedMarks.class);
-      // The location is not that of the container if Jackson has buffered its tokens.
-      long index = parser.currentTokenLocation().getByteOffset();
-      boolean isMarked = index >= 0 && index + 1 < json.length && json[(int) index + 1] == MARK;
+      boolean isMarked = isMarked(parser, (byte[]) context.getAttribute(SortedMarks.class));
       Object container = super.deserialize(parser, context);
       try {
         return switch (container) {

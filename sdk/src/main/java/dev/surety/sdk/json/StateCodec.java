@@ -66,7 +66,7 @@ public final class StateCodec {
       if (!isLossless
           && ValueComparison.checkState(description, value, decodeValue(description, json))) {
         json = SortedMarks.writeValue(selectWriter(value.getClass()), value, SortedMarks::isSorted);
-        var unused = ValueComparison.checkState(description, value, decodeValue(description, json));
+        ValueComparison.checkMarkedState(description, value, decodeValue(description, json));
       }
     }
     return json;

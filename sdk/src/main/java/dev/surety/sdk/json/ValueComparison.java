@@ -59,6 +59,7 @@ final class ValueComparison {
   private boolean isInsideFormat;
 
   private boolean hasUnsortedCopy;
+  private boolean requiresSortedCopy;
 
   private ValueComparison(@Nullable Function<Object, @Nullable Object> dataCopier) {
     this.dataCopier = dataCopier;
@@ -69,6 +70,13 @@ final class ValueComparison {
     var comparison = new ValueComparison(null);
     throwDifference(description, comparison.compareValues(value, copy));
     return comparison.hasUnsortedCopy;
+  }
+
+  /** Like {@link #checkState}, but throws for an unsorted copy of a sorted map or set. */
+  static void checkMarkedState(String description, Object value, Object copy) {
+    var comparison = new ValueComparison(null);
+    comparison.requiresSortedCopy = true;
+    throwDifference(description, comparison.compareValues(value, copy));
   }
 
   /** {@code copier} returns null for an object that cannot be read back at all. */
@@ -178,6 +186,9 @@ final class ValueComparison {
       return new Difference("", "it is read back without its comparator");
     }
     hasUnsortedCopy |= SortedMarks.isSorted(value) && !SortedMarks.isSorted(copy);
+    if (requiresSortedCopy && hasUnsortedCopy) {
+      return Difference.UNSORTED_COPY;
+    }
     if (dataCopier == null && !isInsideFormat && ValueKinds.losesOrderOrBound(value, copy)) {
       return Difference.OTHER_ORDER;
     }

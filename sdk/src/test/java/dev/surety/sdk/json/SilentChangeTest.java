@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonAnyGetter;
 import com.fasterxml.jackson.annotation.JsonAnySetter;
 import com.fasterxml.jackson.annotation.JsonCreator;
@@ -37,7 +38,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.SequencedMap;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TimeZone;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -398,6 +401,23 @@ class SilentChangeTest {
     assertThat(copy.names).isInstanceOf(TreeSet.class);
     assertThat(copy.unsorted).isInstanceOf(LinkedHashMap.class);
     assertThat(copy.unsorted.get("i").sorted).isInstanceOf(TreeMap.class);
+  }
+
+  @Test
+  void refusesASortedMapWhoseMarkIsNotRead() {
+    record Renamed(@JsonAlias("title") String name, Map<String, Long> open) {}
+    record Sequenced(SequencedMap<String, Long> open) {}
+    record Declared(@JsonAlias("title") String name, SortedMap<String, Long> open) {}
+    var open = new TreeMap<>(Map.of("a", 1L));
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> StateKey.of("key", Renamed.class).encodeValue(new Renamed("a", open)))
+        .withMessageContaining("SortedMap");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> StateKey.of("key", Sequenced.class).encodeValue(new Sequenced(open)))
+        .withMessageContaining("SortedMap");
+    StateKey<Declared> key = StateKey.of("key", Declared.class);
+    assertThat(key.decodeValue(key.encodeValue(new Declared("a", open))).open).isEqualTo(open);
   }
 
   @Test

@@ -31,26 +31,51 @@ final class StateTrees {
                       .build())
               .build());
 
+  /** A container that was parsed with the mark of a sorted map or set. */
+  private interface MarkedNode {}
+
+  @SuppressWarnings("unchecked") // It inherits Jackson's unchecked override of deepCopy.
+  private static final class MarkedObject extends ObjectNode implements MarkedNode {
+    private static final long serialVersionUID = 1;
+
+    MarkedObject() {
+      super(NODES);
+    }
+  }
+
+  @SuppressWarnings("unchecked") // It inherits Jackson's unchecked override of deepCopy.
+  private static final class MarkedArray extends ArrayNode implements MarkedNode {
+    private static final long serialVersionUID = 1;
+
+    MarkedArray() {
+      super(NODES);
+    }
+  }
+
   private StateTrees() {}
 
   static JsonNode parseTree(byte[] json) {
     try (JsonParser parser = MAPPER.createParser(json)) {
       parser.nextToken();
-      return readValue(parser);
+      return readValue(parser, json);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
   /**
-   * The tree has lost the marks of sorted containers, so it gets them again if it {@code hasMarks}.
+   * A kept field has its stored marks. The rest of the tree has lost the marks of sorted
+   * containers, so it gets them again if it {@code hasMarks}.
    */
   static byte[] encodeTree(ValueNode root, boolean hasMarks) {
     Set<Object> sortedNodes = Collections.newSetFromMap(new IdentityHashMap<>());
     if (hasMarks) {
       collectSortedNodes(root, sortedNodes);
     }
-    return SortedMarks.writeValue(MAPPER.writer(), root.json, sortedNodes::contains);
+    return SortedMarks.writeValue(
+        MAPPER.writer(),
+        root.json,
+        node -> node instanceof MarkedNode || sortedNodes.contains(node));
   }
 
   private static void collectSortedNodes(ValueNode node, Set<Object> sortedNodes) {
@@ -65,20 +90,22 @@ final class StateTrees {
     return NODES.textNode(tree.toString());
   }
 
-  private static JsonNode readValue(JsonParser parser) throws IOException {
+  private static JsonNode readValue(JsonParser parser, byte[] json) throws IOException {
     return switch (parser.currentToken()) {
       case START_OBJECT -> {
-        ObjectNode object = NODES.objectNode();
+        ObjectNode object =
+            SortedMarks.isMarked(parser, json) ? new MarkedObject() : NODES.objectNode();
         for (String name; (name = parser.nextFieldName()) != null; ) {
           parser.nextToken();
-          object.set(name, readValue(parser));
+          object.set(name, readValue(parser, json));
         }
         yield object;
       }
       case START_ARRAY -> {
-        ArrayNode array = NODES.arrayNode();
+        ArrayNode array =
+            SortedMarks.isMarked(parser, json) ? new MarkedArray() : NODES.arrayNode();
         while (parser.nextToken() != JsonToken.END_ARRAY) {
-          array.add(readValue(parser));
+          array.add(readValue(parser, json));
         }
         yield array;
       }

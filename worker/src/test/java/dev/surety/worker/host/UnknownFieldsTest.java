@@ -347,6 +347,20 @@ class UnknownFieldsTest {
   }
 
   @Test
+  void keepsTheSortMarksInAnUnknownField() {
+    String stored = "{'b':{'id':'b','count':2,'open':{\t'x':[\t1],'y':[2],'z':{}}}";
+    storeJson("k", stored + "}");
+
+    assertUpdate(
+        MAP,
+        old -> {
+          old.put("a", new Item("a", 1));
+          return old;
+        },
+        stored + ",'a':{'id':'a','count':1}}");
+  }
+
+  @Test
   void refusesToDropAFurtherElementOfAnArrayShapedClass() {
     @JsonFormat(shape = JsonFormat.Shape.ARRAY)
     record Point(int x, int y) {}
