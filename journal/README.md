@@ -165,7 +165,7 @@ Each file records one decision: the problem, every option with its numbers, what
 - [The manual](manual.md)
 - [Trials as a new user](new-user-trials.md)
 - [A start-up cache that a node builds by itself](node-startup.md)
-- [Leads and weak checks after the fixes of 0.3.0](open-leads.md)
+- [Leads and weak checks](open-leads.md)
 - [Package structure](package-structure.md)
 - [Which reproduction scripts stay](repro-scripts.md)
 - [The restore procedure, followed as written](restore-procedure-trial.md)

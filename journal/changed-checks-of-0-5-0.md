@@ -41,6 +41,7 @@ A second reader (a model) wrote none of these changes, and compared each existin
 | `ArchiveSimulationTest`, seed 800033027 | It no longer reaches its open bug. `LaneCacheTest` has a directed test that is expected to fail, and the seed still runs |
 | `DeployChecker`, `RestoreChecker`, `Explorer`, `ProviderModel`, `ArchiveSimulation` | Each checks more: added types in a backlog, the outcomes of copies, progress, marked replies, an incomplete fence |
 | `FinalChecker`, the keys of `RerunChecker` | From feature version 4, exactly one hash is accepted. A run belongs to a processor and an event, as the promise does |
+| Mutant `CHANGED_STATE_COUNTS_AS_REPRODUCED`, changed after this reading | The new park for dropped keys also catches its old test's case, so the mutant survived. Its detector is now the existing test in which only a scalar changes |
 | The other mutants | Only their patterns follow the source |
 | `CleanupTest`, `ResolutionTest`, `RetentionTest`, `ImportedTimerTest`, `ArchiveBarrierTest`, `WaitTest`, `StateChecks`, and the other changes of `RerunTest`, `DeployTest` and `RestoreDecisionTest` | Exact expectations or setups for a changed rule |
 | The tests of connectors, JSON, the CLI and upgrades | New cases, or fixtures with new fields. The oversized reply and the refused surrogate each have a replacement |

@@ -1,8 +1,8 @@
-# Leads and weak checks after the fixes of 0.3.0
+# Leads and weak checks
 
 Model testers named these. None is reproduced on real processes unless it says so. [Known issues](../README.md#known-issues) lists the bugs that are.
 
-## Leads
+## Leads after the fixes of 0.3.0
 
 | Area | Suspicion |
 |---|---|
@@ -33,3 +33,16 @@ Model testers named these. None is reproduced on real processes unless it says s
 - The repairs of the last testers' finds, which are the commits after `90bdd651`, had only one short test. They concern the order of builds, the watch of a pending job, the conformance suite, the JSON binding, a resubmit after the upgrade, and the undone repin.
 - Only read: discarded logs, the starvation rule, the token reloader, the fence for wrong clocks, the detection of a node that is cut from a provider, the deferral of doubts, full lane tables and the console.
 - Not tried: reruns during the merge of a large commit, and more than 32 builds.
+
+## Leads after the fixes of 0.5.0
+
+The authors of the fixes named these from reading. None is reproduced. [The trials](trials-of-0-5-0/README.md) list further ones.
+
+| Area | Suspicion |
+|---|---|
+| `rest` replies | An earlier decline still counts behind a queue that outlasts the wait. An earlier `success` state fulfils an acknowledged send. A proxy's plain-text 200 fulfils |
+| `rest` repins | A changed constant header that contains a payload value refuses a repin. A single waiting group is moved however old it is |
+| Tokens in replies | For a doubt of 0.4.0, a reply's `code` and handle are stored unchecked, as are the replies to cleanups and to attempts that a restore has lost |
+| Reruns | A discarded timer stays restorable if only a later event's rerun takes over its work. A rebuild that adds to a list of more than about 4,000 elements parks the next build |
+| The scheduler | Nothing bounds the heap of failing scopes, or of the permit issuer. About 131,072 long `Retry-After` pauses stop their provider on the minimum heap |
+| Restores | Sent events that were fulfilled before feature version 4 are not checked. A damaged base manifest prevents an exact restore |

@@ -93,7 +93,7 @@ class BuildMutantTest extends MutantTest {
             "core.processor.StateRebuilds",
             "checkpoint.getRerunStateDifference() == 0",
             "true",
-            Detector.runTest("core.MixedCodeTest#retryRebuildsOnceIfARerunHasDroppedAKey")),
+            Detector.runTest("core.MixedCodeTest#laterCodeIsParkedIfARerunHasChangedOnlyAScalar")),
         new Mutant(
             "EVERY_REBUILD_PARKS_OTHER_BUILDS",
             "core.processor.StateRebuilds",
