@@ -37,7 +37,8 @@ on the monotonic clock. A reading is a range as wide as its round trip, intersec
 
 | Decision | Bound |
 |---|---|
-| The date of a record, a not-after time, the expiry of a token | Upper, so that nothing which counts from a date is shortened |
+| The date of a record, a not-after time | Upper, so that nothing which counts from a date is shortened |
+| The expiry of a token | Neither is safe. The node's own holdover clock if a majority has confirmed it, otherwise 503 between the bounds |
 | Expiry, timers, not-before times, `doubt_timeout`, cleanups | Lower |
 | A key window opens; a lookup range starts | Lower. The range's start is lowered again, by a commit, if time steps back |
 | A resend under a key | Both must be within the window. The window closes for good only if neither is |

@@ -100,20 +100,63 @@ class ClockSkewTest {
 
   @Test
   void acceptsAnUnexpiredTokenWhileOneOfTwoClocksIsAhead() throws Exception {
-    String request = "{\"name\":\"t\",\"scopes\":[\"read\"],\"ttl_seconds\":3600}";
-    String token =
-        new JsonObject(sendRequest("b", "test-token", "/v1/tokens", request).body())
-            .getString("token");
+    String token = createToken(3600);
+
+    rebootFirstNodeWithThirdNodeDown(3 * DAY_MS);
+
+    assertThat(sendRequest("b", token, "/v1/cluster", "").statusCode()).isEqualTo(200);
+  }
+
+  @Test
+  void refusesAnExpiredTokenWhileOneOfTwoClocksIsBehind() throws Exception {
+    String token = createToken(1);
+
+    rebootFirstNodeWithThirdNodeDown(-3 * DAY_MS);
+
+    assertThat(sendRequest("b", token, "/v1/token", "").statusCode()).isEqualTo(401);
+    HttpResponse<String> response = sendRequest("a", token, "/v1/token", "");
+    assertThat(response.statusCode()).isEqualTo(503);
+    assertThat(response.body()).contains("clocks disagree");
+  }
+
+  @Test
+  void extendsNoTtlOrGracePeriodWhileOneOfTwoClocksIsAhead() throws Exception {
+    rebootFirstNodeWithThirdNodeDown(3 * DAY_MS);
+    String rotationPath = "/v1/tokens/t/rotate";
+    cluster.waitUntil(
+        "the metadata group has a leader",
+        () -> sendRequest("b", "test-token", "/v1/tokens", "").statusCode() == 200);
+
+    createToken(3600);
+
+    assertThat(cluster.getNode("b").metadata().getMetadata().getTokens(0).getExpiresAtMs())
+        .isLessThan(System.currentTimeMillis() + 3_600_000 + TOLERANCE_MS);
+    assertThat(sendRequest("a", "test-token", rotationPath, "{\"grace_seconds\":1}").body())
+        .contains("clocks disagree");
+    assertThat(sendRequest("a", "test-token", rotationPath, "{\"grace_seconds\":0}").statusCode())
+        .isEqualTo(200);
+  }
+
+  private String createToken(long ttlSeconds) {
+    String request = "{\"name\":\"t\",\"scopes\":[\"read\"],\"ttl_seconds\":" + ttlSeconds + "}";
+    return new JsonObject(sendRequest("b", "test-token", "/v1/tokens", request).body())
+        .getString("token");
+  }
+
+  private void rebootFirstNodeWithThirdNodeDown(long offsetMs) throws Exception {
+    cluster.waitUntil(
+        "b has a confirmed time",
+        () -> cluster.getNode("b").clock().getTimeRange().getUncertaintyMs() == 0);
     cluster.stopNode("c");
     cluster.stopNode("a");
     cluster.runScript("rm -f '%s'/clock".formatted(cluster.getDataDirectory("a"))); // As a reboot.
-
+    cluster.wallOffsetsMs.put("a", offsetMs);
     cluster.startNodes("a");
-
-    cluster.waitUntil(
-        "b has both bounds",
-        () -> cluster.getNode("b").clock().getTimeRange().getUncertaintyMs() > DAY_MS);
-    assertThat(sendRequest("b", token, "/v1/cluster", "").statusCode()).isEqualTo(200);
+    for (String id : List.of("a", "b")) {
+      cluster.waitUntil(
+          id + " has both bounds",
+          () -> cluster.getNode(id).clock().getTimeRange().getUncertaintyMs() > DAY_MS);
+    }
   }
 
   private HttpResponse<String> sendRequest(String nodeId, String token, String path, String body) {

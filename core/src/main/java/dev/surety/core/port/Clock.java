@@ -10,6 +10,14 @@ public interface Clock {
     return TimeRange.of(getWallMs());
   }
 
+  /**
+   * Returns {@link #getTimeRange}, narrowed to this node's holdover clock if a majority has
+   * confirmed that clock. For decisions for which neither bound is safe, such as a token's expiry.
+   */
+  default TimeRange getNarrowedTimeRange() {
+    return getTimeRange();
+  }
+
   /** Whether the wall time may date records and decide what is due. Once true, it stays true. */
   default boolean isConfirmed() {
     return true;

@@ -47,6 +47,7 @@ public final class ClusterClock implements Clock {
   private long holdoverOffsetMs;
   private long startupDeadlineMs = Long.MAX_VALUE;
   private boolean continuesHoldover;
+  private boolean holdoverConfirmed;
   private boolean soleVoter;
   private int memberCount;
   private volatile @Nullable Estimate estimate;
@@ -88,6 +89,18 @@ public final class ClusterClock implements Clock {
       }
     }
     return range;
+  }
+
+  @Override
+  public TimeRange getNarrowedTimeRange() {
+    TimeRange range = getTimeRange();
+    return range.getUncertaintyMs() <= OUTLIER_THRESHOLD_MS ? range : narrowToHoldover(range);
+  }
+
+  private synchronized TimeRange narrowToHoldover(TimeRange range) {
+    return holdoverConfirmed
+        ? TimeRange.of(range.clampTime(toMillis(local.getMonotonicNs()) + holdoverOffsetMs))
+        : range;
   }
 
   /** Returns how far the local wall clock was ahead of the confirmed time at the last estimate. */
@@ -170,6 +183,7 @@ public final class ClusterClock implements Clock {
     boolean isDecided =
         offsets.getWidthMs() <= OUTLIER_THRESHOLD_MS && (hasMajority || soleVoter || isConfirmed());
     if (isDecided || !awaitsFurtherPeer) {
+      holdoverConfirmed |= isDecided && (hasMajority || soleVoter);
       publishEstimate(offsets, own.wall().addMargin(RESOLUTION_MS).contains(offsets));
     }
   }

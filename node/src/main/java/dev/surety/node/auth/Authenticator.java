@@ -1,6 +1,7 @@
 package dev.surety.node.auth;
 
 import com.google.protobuf.ByteString;
+import dev.surety.core.port.TimeRange;
 import dev.surety.protocol.ClusterMetadata;
 import dev.surety.protocol.EarlierSecret;
 import dev.surety.protocol.TokenRecord;
@@ -10,7 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,18 +19,18 @@ import org.jspecify.annotations.Nullable;
  * valid. Only digests are compared, so timing reveals nothing about a secret. Thread-safe.
  */
 public final class Authenticator {
-  private final LongSupplier wallClockMs;
+  private final Supplier<TimeRange> timeRange;
   private final Map<Runnable, Principal> sessions = new ConcurrentHashMap<>();
   private List<String> rootTokens = List.of();
   private List<TokenRecord> scopedTokens = List.of();
   private volatile long metadataVersion;
   private volatile Map<ByteString, Principal> principals = Map.of();
 
-  public Authenticator(LongSupplier wallClockMs) {
-    this.wallClockMs = wallClockMs;
+  public Authenticator(Supplier<TimeRange> timeRange) {
+    this.timeRange = timeRange;
   }
 
-  /** The caller must refuse a result that is {@link Principal#unconfirmed}. */
+  /** The caller must refuse a result that is {@link Principal#unconfirmed} or {@link #mayHaveExpired}. */
   public @Nullable Principal findPrincipal(String token) {
     return findByDigest(Secrets.computeDigest(token));
   }
@@ -39,9 +40,14 @@ public final class Authenticator {
     return findByDigest(principal.secretDigest());
   }
 
+  /** Whether the upper bound of the time has reached the expiry of {@code principal}. */
+  public boolean mayHaveExpired(Principal principal) {
+    return timeRange.get().latestMs() >= principal.expiresAtMs();
+  }
+
   private boolean isValid(Principal principal) {
     Principal current = refreshPrincipal(principal);
-    return current != null && !current.unconfirmed();
+    return current != null && !current.unconfirmed() && !mayHaveExpired(current);
   }
 
   public synchronized void setRootTokens(List<String> tokens) {
@@ -87,7 +93,7 @@ public final class Authenticator {
 
   private @Nullable Principal findByDigest(ByteString digest) {
     Principal principal = principals.get(digest);
-    return principal != null && wallClockMs.getAsLong() < principal.expiresAtMs()
+    return principal != null && timeRange.get().earliestMs() < principal.expiresAtMs()
         ? principal
         : null;
   }

@@ -35,7 +35,7 @@ public record ApiContext(
     this(
         backend,
         capacity,
-        new Authenticator(() -> backend.clock().getTimeRange().earliestMs()),
+        new Authenticator(() -> backend.clock().getNarrowedTimeRange()),
         new ClientBudget("request", capacity.requests()),
         new TenantShares("request bytes in flight", capacity.requests().getMaxLimit()),
         new ClientBudget("response", capacity.pages()),

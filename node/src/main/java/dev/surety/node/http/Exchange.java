@@ -118,7 +118,8 @@ public final class Exchange {
    */
   public void requireValidToken() {
     if (!getPrincipal().isRoot()) {
-      if (!api.backend().metadata().isCopyRecent()) {
+      boolean expires = getPrincipal().expiresAtMs() != Long.MAX_VALUE;
+      if (!api.backend().metadata().isCopyRecent() || (expires && !api.backend().clock().isConfirmed())) {
         throw new ApiException(
             503,
             "This node is starting or has not heard from a majority, and cannot verify the token");
@@ -126,7 +127,7 @@ public final class Exchange {
       // The listener may not have seen the copy yet.
       api.authenticator().updateScopedTokens(api.backend().metadata().getMetadata());
     }
-    Router.requireUsable(api.authenticator().refreshPrincipal(getPrincipal()));
+    Router.requireUsable(api.authenticator(), api.authenticator().refreshPrincipal(getPrincipal()));
   }
 
   /** The metrics count a request with several results by the highest {@code status}. */

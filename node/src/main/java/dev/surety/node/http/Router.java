@@ -1,6 +1,7 @@
 package dev.surety.node.http;
 
 import dev.surety.core.record.WireNames;
+import dev.surety.node.auth.Authenticator;
 import dev.surety.node.auth.Principal;
 import dev.surety.node.http.event.PercentEncoding;
 import dev.surety.node.http.event.Refusals;
@@ -159,13 +160,19 @@ public final class Router implements RequestHandler {
         && api.backend().status().getNotReadyReason() != null) {
       throw new ApiException(503, "This node is not ready, and cannot verify the token yet");
     }
-    return requireUsable(principal);
+    return requireUsable(api.authenticator(), principal);
   }
 
   /** An unconfirmed token gets 503, so that its clients and workers retry until it is confirmed. */
-  static Principal requireUsable(@Nullable Principal principal) {
+  static Principal requireUsable(Authenticator authenticator, @Nullable Principal principal) {
     if (principal == null) {
       throw new ApiException(401, "authorization: the token is unknown, revoked or expired");
+    }
+    if (authenticator.mayHaveExpired(principal)) {
+      throw new ApiException(
+          503,
+          "authorization: the nodes' clocks disagree on whether the token has expired. Correct the"
+              + " clocks, or start the nodes that are down");
     }
     if (principal.unconfirmed()) {
       throw new ApiException(

@@ -1,6 +1,8 @@
 package dev.surety.node.http.cluster;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import dev.surety.core.port.Clock;
+import dev.surety.core.port.TimeRange;
 import dev.surety.core.record.WireNames;
 import dev.surety.node.auth.Principal;
 import dev.surety.node.auth.Secrets;
@@ -29,6 +31,7 @@ public final class TokenRoutes {
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._@-]{0,127}");
   private static final long MAX_DURATION_SECONDS = Duration.ofDays(3650).toSeconds();
   private static final long DEFAULT_GRACE_SECONDS = Duration.ofHours(1).toSeconds();
+  private static final long MAX_CLOCK_UNCERTAINTY_MS = 1_000;
   private static final List<TokenScope> SCOPES =
       List.of(
           TokenScope.TOKEN_SCOPE_APPEND,
@@ -105,7 +108,7 @@ public final class TokenRoutes {
       throw Refusals.createInvalid(
           "stream_prefix", "cannot limit the worker scope, because workers process every stream");
     }
-    long nowMs = api.backend().clock().getTimeRange().latestMs();
+    long nowMs = api.backend().clock().getNarrowedTimeRange().latestMs();
     TokenRecord.Builder token =
         TokenRecord.newBuilder()
             .setId(name)
@@ -114,7 +117,7 @@ public final class TokenRoutes {
             .setStreamPrefix(prefix)
             .setCreatedAtMs(nowMs);
     if (fields.hasField("ttl_seconds")) {
-      token.setExpiresAtMs(nowMs + 1000 * fields.getLong("ttl_seconds", 1, MAX_DURATION_SECONDS));
+      token.setExpiresAtMs(computeExpiryMs("ttl_seconds", fields.getLong("ttl_seconds", 1, MAX_DURATION_SECONDS)));
     }
     return token;
   }
@@ -129,19 +132,33 @@ public final class TokenRoutes {
                   ? fields.getLong("grace_seconds", 0, MAX_DURATION_SECONDS)
                   : DEFAULT_GRACE_SECONDS;
           String secret = Secrets.generateToken();
-          long nowMs = api.backend().clock().getTimeRange().latestMs();
+          long nowMs = api.backend().clock().getNarrowedTimeRange().latestMs();
           var rotation =
               RotateToken.newBuilder()
                   .setId(getName(exchange))
                   .setSecretSha256(Secrets.computeDigest(secret))
                   .setTimeMs(nowMs)
-                  .setPreviousExpiresAtMs(graceSeconds == 0 ? 0 : nowMs + 1000 * graceSeconds);
+                  .setPreviousExpiresAtMs(graceSeconds == 0 ? 0 : computeExpiryMs("grace_seconds", graceSeconds));
           sendSecret(
               exchange,
               rotation.getId(),
               secret,
               MetadataCommand.newBuilder().setRotateToken(rotation));
         });
+  }
+
+  /** Throws an ApiException if the clocks' disagreement would extend {@code durationSeconds}. */
+  private long computeExpiryMs(String field, long durationSeconds) {
+    Clock clock = api.backend().clock();
+    TimeRange now = clock.getNarrowedTimeRange();
+    if (!clock.isConfirmed() || now.getUncertaintyMs() > MAX_CLOCK_UNCERTAINTY_MS) {
+      throw new ApiException(
+          503,
+          field
+              + ": this node is starting or the nodes' clocks disagree. Correct the clocks, or start"
+              + " the nodes that are down. A revocation or a grace period of 0 needs no clock");
+    }
+    return now.latestMs() + 1000 * durationSeconds;
   }
 
   private void revokeToken(Exchange exchange) {
