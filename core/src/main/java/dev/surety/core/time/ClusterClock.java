@@ -36,7 +36,12 @@ public final class ClusterClock implements Clock {
   private static final long DRIFT_PERIOD_MS = 1_000;
 
   /** One node's clocks, read after the monotonic time {@code sentMs}. */
-  private record Sample(long sentMs, OffsetRange wall, OffsetRange holdover, boolean starting) {}
+  private record Sample(
+      long sentMs,
+      OffsetRange wall,
+      OffsetRange holdover,
+      boolean starting,
+      boolean holdoverConfirmed) {}
 
   /** {@code matchesLocal} is whether the local wall clock is itself the confirmed time. */
   private record Estimate(OffsetRange offsets, boolean matchesLocal) {}
@@ -134,6 +139,7 @@ public final class ClusterClock implements Clock {
     ClockReading.Builder reading = ClockReading.newBuilder().setWallMs(local.getWallMs());
     if (isConfirmed()) {
       reading.setHoldoverMs(toMillis(local.getMonotonicNs()) + holdoverOffsetMs);
+      reading.setHoldoverConfirmed(holdoverConfirmed);
     }
     return reading.build();
   }
@@ -172,6 +178,9 @@ public final class ClusterClock implements Clock {
     OffsetRange holdover =
         combineSamples(
             new OffsetRange(holdoverOffsetMs, holdoverOffsetMs), Sample::holdover, voteCount);
+    if (hasMajority && holdover.getWidthMs() > OUTLIER_THRESHOLD_MS) {
+      holdover = narrowToConfirmedHalf(holdover);
+    }
     OffsetRange offsets =
         hasMajority || soleVoter
             ? combineSamples(own.wall(), Sample::wall, voteCount).clampRange(holdover)
@@ -186,6 +195,23 @@ public final class ClusterClock implements Clock {
       holdoverConfirmed |= isDecided && (hasMajority || soleVoter);
       publishEstimate(offsets, own.wall().addMargin(RESOLUTION_MS).contains(offsets));
     }
+  }
+
+  /**
+   * Half of the members exceeds every minority, so if that many holdover clocks are confirmed, the
+   * others do not count. More than half need no rule, because they are a majority.
+   */
+  private OffsetRange narrowToConfirmedHalf(OffsetRange holdover) {
+    List<OffsetRange> ranges = new ArrayList<>();
+    if (holdoverConfirmed) {
+      ranges.add(new OffsetRange(holdoverOffsetMs, holdoverOffsetMs));
+    }
+    peerSamples.values().stream()
+        .filter(Sample::holdoverConfirmed)
+        .forEach(sample -> ranges.add(sample.holdover()));
+    return ranges.size() >= 2 && 2 * ranges.size() == memberCount
+        ? holdover.clampRange(OffsetRange.computeConfirmedRange(ranges, ranges.size()))
+        : holdover;
   }
 
   private void publishEstimate(OffsetRange offsets, boolean matchesLocal) {
@@ -214,14 +240,15 @@ public final class ClusterClock implements Clock {
     OffsetRange holdover =
         starting ? wall : wall.addOffset(reading.getHoldoverMs() - reading.getWallMs());
     if (previous == null) {
-      return new Sample(sentMs, wall, holdover, starting);
+      return new Sample(sentMs, wall, holdover, starting, reading.getHoldoverConfirmed());
     }
     long driftMs = Math.ceilDiv(receivedMs - previous.sentMs(), DRIFT_PERIOD_MS);
     return new Sample(
         sentMs,
         narrowRange(wall, previous.wall().addMargin(driftMs)),
         narrowRange(holdover, previous.holdover().addMargin(driftMs)),
-        starting);
+        starting,
+        reading.getHoldoverConfirmed());
   }
 
   private static OffsetRange narrowRange(OffsetRange measured, OffsetRange expected) {

@@ -204,6 +204,32 @@ class ClusterClockTest {
     assertOffsets(0, 0);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {-DAY_MS, DAY_MS})
+  void ignoresOneWrongNodeOfFourThatRebootsWithAnotherDown(long offsetMs) {
+    rebootWrongNodesOfFourWithOneDown(List.of(first), offsetMs);
+
+    assertOffsets(0, 0);
+    assertThat(runningNodes).filteredOn(node -> node.clock.isOutlier()).containsExactly(first);
+  }
+
+  @Test
+  void keepsBothBoundsIfTwoWrongNodesOfFourRebootWithAnotherDown() {
+    rebootWrongNodesOfFourWithOneDown(List.of(first, second), DAY_MS);
+
+    assertOffsets(0, DAY_MS);
+  }
+
+  private void rebootWrongNodesOfFourWithOneDown(List<Node> wrongNodes, long offsetMs) {
+    new Node("d");
+    stopThirdNode();
+    for (Node node : wrongNodes) {
+      node.wallOffsetMs = offsetMs;
+      node.clock = new ClusterClock(node);
+    }
+    exchangeReadings(2 * ClusterClock.STARTUP_TIMEOUT_MS);
+  }
+
   @Test
   void followsAStepOfThreeClocksOfFive() {
     runningNodes.removeAll(List.of(new Node("d"), new Node("e")));

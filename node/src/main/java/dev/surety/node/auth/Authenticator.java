@@ -30,7 +30,10 @@ public final class Authenticator {
     this.timeRange = timeRange;
   }
 
-  /** The caller must refuse a result that is {@link Principal#unconfirmed} or {@link #mayHaveExpired}. */
+  /**
+   * The caller must refuse a result that is {@link Principal#unconfirmed} or {@link
+   * #mayHaveExpired}.
+   */
   public @Nullable Principal findPrincipal(String token) {
     return findByDigest(Secrets.computeDigest(token));
   }

@@ -119,7 +119,8 @@ public final class Exchange {
   public void requireValidToken() {
     if (!getPrincipal().isRoot()) {
       boolean expires = getPrincipal().expiresAtMs() != Long.MAX_VALUE;
-      if (!api.backend().metadata().isCopyRecent() || (expires && !api.backend().clock().isConfirmed())) {
+      if (!api.backend().metadata().isCopyRecent()
+          || (expires && !api.backend().clock().isConfirmed())) {
         throw new ApiException(
             503,
             "This node is starting or has not heard from a majority, and cannot verify the token");

@@ -117,7 +117,8 @@ public final class TokenRoutes {
             .setStreamPrefix(prefix)
             .setCreatedAtMs(nowMs);
     if (fields.hasField("ttl_seconds")) {
-      token.setExpiresAtMs(computeExpiryMs("ttl_seconds", fields.getLong("ttl_seconds", 1, MAX_DURATION_SECONDS)));
+      token.setExpiresAtMs(
+          computeExpiryMs("ttl_seconds", fields.getLong("ttl_seconds", 1, MAX_DURATION_SECONDS)));
     }
     return token;
   }
@@ -138,7 +139,8 @@ public final class TokenRoutes {
                   .setId(getName(exchange))
                   .setSecretSha256(Secrets.computeDigest(secret))
                   .setTimeMs(nowMs)
-                  .setPreviousExpiresAtMs(graceSeconds == 0 ? 0 : computeExpiryMs("grace_seconds", graceSeconds));
+                  .setPreviousExpiresAtMs(
+                      graceSeconds == 0 ? 0 : computeExpiryMs("grace_seconds", graceSeconds));
           sendSecret(
               exchange,
               rotation.getId(),
