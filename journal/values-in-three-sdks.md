@@ -46,3 +46,5 @@ So a rollback costs more than before, and other events little more.
 - A sorted map's mark is lost through another language, and through a worker of 0.4.0. An `EnumSet` under `Set` loses its order.
 - `z.coerce.number()` and `z.coerce.string()` convert a null. The private fields of a class that was compiled below ES2022 are not seen.
 - Python's `model_fields_set` is not kept.
+- Python does not see the changes of a plain serializer for JSON on `Any` or a nested model, or of a wrap serializer outside a class.
+- A synchronized view of a `TreeMap` loses its order, and a subclass of `LinkedHashMap` its bound. A worker of 0.4.0 drops sort marks.
