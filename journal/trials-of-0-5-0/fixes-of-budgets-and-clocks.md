@@ -27,7 +27,7 @@ No defect was found by reading in the lanes' archive waits, the task budgets, th
 
 ## Adapted scripts and tests
 
-The scripts of group G, of the two clock bugs and of the emptied nodes equal their originals after formatting, as do the support files of `limits`, `scale`, `zones` and `leads`. The changes to `ErasureSimulationTest` and `SnapshotLoadTest` were not reviewed.
+The scripts of the budgets, of the two clock bugs and of the emptied nodes equal their originals after formatting, as do the support files of `limits`, `scale`, `zones` and `leads`. The changes to `ErasureSimulationTest` and `SnapshotLoadTest` were not reviewed.
 
 ## Leads
 
