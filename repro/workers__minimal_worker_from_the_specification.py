@@ -8,6 +8,7 @@ Expected: each event has one effect with the right count, also on a stream whose
 import collections
 import json
 import queue
+import re
 import secrets
 import socket
 import sys
@@ -69,7 +70,8 @@ class Connection:
         )
         self.reader = self.socket.makefile("rb")
         head = b"".join(iter(lambda: self.reader.readline().strip(), b"")).lower()
-        if b" 101 " not in head or b"surety-feature-version: 3" not in head:
+        feature_version = re.search(rb"surety-feature-version: (\d+)", head)
+        if b" 101 " not in head or not feature_version or int(feature_version[1]) < 3:
             raise ConnectionError(head)
 
     def send_message(self, *fields: tuple[int, Union[int, bytes]]) -> bool:
