@@ -28,7 +28,7 @@ A second reader (a model) wrote none of these changes, and compared each existin
 | `SimulatedRollouts` | A rollback or its undo may change a pinned registration | Only to a version below the canary's |
 | `RebuildChecker`, the audit's parks | A park for dropped fields is allowed | The simulation models the dropped paths. The audit requires the rerun of a skip, and has two self-test cases |
 | `SchedulingChecks.checkHangs` | A bound on timed-out calls may replace `endangers_worker` | The worker protocol allows it. The check does not measure the delay that has to double |
-| The audit's `resent_after_deadline`, changed after this reading | With a lookup, a resend after the deadline is allowed if an earlier send got a 2xx that proves nothing | R6, which [now applies there](bugs/overdue-obligation-is-not-finished-after-an-unconfirmed-reply.md). One run met the case. It stays forbidden under `wait` and with an abort |
+| The audit's `resent_after_deadline`, changed after this reading | With a lookup and keys, a resend after the deadline is allowed if an earlier send got a 2xx that proves nothing | R6, which [now applies there](bugs/overdue-obligation-is-not-finished-after-an-unconfirmed-reply.md). One run met the case. It stays forbidden under `wait` and with an abort. Another reader (a model) found that the first edit also excused contracts without keys, and accepted the other two late changes |
 | `workers__minimal_worker_from_the_specification`, changed after this reading | Its worker accepts a feature version of at least 3, instead of exactly 3 | The worker protocol has always said "at least" |
 | `MixedCodeTest` | Asserts the reason instead of the error's text | The reason now has two texts |
 | `leads__backup_from_before_the_archive_leaves_it_complete`, `replicas__forced_recovery_of_five_nodes_cannot_be_undone` | The operator takes a new step if the manual has it | The assertions are unchanged, but they now test a procedure. An operator who omits the step is not covered |

@@ -227,10 +227,11 @@ class EffectChecks(History):
             is_complete = len(starts) == view["attempt_count"]
             if deadline and starts and is_complete:
                 self.expect("first_sent_after_deadline", starts[0] <= deadline + 0.3, *summary)
-            # After a 2xx that proves nothing, no lookup proves absence, so rule R6 allows a resend.
-            can_prove_absence = "lookup_lag" in contract and not any(
-                call["fault"] == "garbage" and call["arrival"] < max(starts, default=0) for call in sends
+            # After a 2xx that proves nothing, no lookup proves absence, so rule R6 allows a resend under the key.
+            may_resend_unconfirmed = "key_retention" in contract and any(
+                call["reply"] == "207 None" and call["arrival"] < max(starts, default=0) for call in sends
             )
+            can_prove_absence = "lookup_lag" in contract and not may_resend_unconfirmed
             if deadline and starts and (item.get("is_waiting_policy") or "abort" in contract or can_prove_absence):
                 self.expect("resent_after_deadline", starts[-1] <= deadline + 0.3, *summary)
             is_superseded = successors and successors[0]["offset"] < settled["offset"] and successors[0]["time"]
