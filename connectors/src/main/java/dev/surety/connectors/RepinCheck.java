@@ -3,7 +3,6 @@ package dev.surety.connectors;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.surety.connectors.rest.RestConnector;
 import dev.surety.core.effect.ReplyDeclarations;
 import dev.surety.sdk.connector.Call;
 import dev.surety.sdk.connector.Connector;
@@ -75,8 +74,8 @@ final class RepinCheck {
         .filter(header -> !header.getValue().equals(others.get(header.getKey())))
         .filter(
             header ->
-                (connector instanceof RestConnector rest
-                        && rest.hasObligationPlaceholder(call, header.getKey()))
+                (connector instanceof HeaderTemplates templates
+                        && templates.hasObligationPlaceholder(call, header.getKey()))
                     || hasObligationValue(connector, call, header.getValue()))
         .map(Map.Entry::getKey)
         .findFirst();

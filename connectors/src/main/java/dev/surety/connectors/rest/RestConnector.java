@@ -1,5 +1,6 @@
 package dev.surety.connectors.rest;
 
+import dev.surety.connectors.HeaderTemplates;
 import dev.surety.connectors.ParseCache;
 import dev.surety.connectors.PayloadSchema;
 import dev.surety.connectors.StructuredSettings;
@@ -25,7 +26,8 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Calls any HTTP API by the operations of its configuration, as in docs/reference/rest.md. */
-public final class RestConnector implements Connector, PayloadSchema, StructuredSettings {
+public final class RestConnector
+    implements Connector, PayloadSchema, StructuredSettings, HeaderTemplates {
   static final Setting PAYLOAD_POINTER = Setting.optional("payload_pointer");
 
   private static final Setting OPERATIONS = Setting.required("operations");
@@ -126,7 +128,7 @@ public final class RestConnector implements Connector, PayloadSchema, Structured
         .rejectUnusedFields(new CallValues(call), getHeaders(call), Integer.MAX_VALUE);
   }
 
-  /** Whether the template of the send's header {@code name} has a placeholder other than token. */
+  @Override
   public boolean hasObligationPlaceholder(Call call, String name) {
     Template template =
         getOperation(call).request().headers().getOrDefault(name, getHeaders(call).get(name));
