@@ -2,6 +2,8 @@
 
 `repro/reruns__added_type_runs_earlier_events_of_a_pause.py`, from the tester of reruns (a model). Release 0.4.0 has it too.
 
+**It is open.** The fix below, 210dffd8, was reverted with its tests. The absence of a paused processor is also what keeps every stream's new records from the retention, as release 0.4.0 promises and as a rerun after a pause needs. `ChaosIT` relies on that, and found trimmed records. The next attempt has to record the pause's offsets apart from the absence.
+
 **How it showed.** `billing` was paused, and `legacy` charged a renewal. A deploy added `renewal` to `billing`, which charged it again after the resume.
 
 **Cause.** The leader committed a paused processor as absent, although its worker was connected. The records of an absence go to whatever types the next code declares.

@@ -167,22 +167,16 @@ public final class Dispatcher {
       ProcessorQueue queue = hosts.getQueue(registered.getId());
       reporter.reportUpgradeBuilds(queue);
       queue.releaseHeldHosts();
-      if (state.isRemoved(registered.getId())) {
-        queue.workers.deactivateSlots();
-        hosts.unparkHosts(queue);
-        continue;
-      }
-      boolean releasesHosts = queue.workers.selectActiveSlots(state, registered);
-      // A pause is no absence, whose records would go to the types that the next deploy adds.
-      if (queue.workers.hasActiveSlot()) {
-        running.add(registered);
-      }
       if (state.isStopped(registered.getId())) {
         queue.workers.deactivateSlots();
-      } else if (releasesHosts) {
+        if (state.isRemoved(registered.getId())) {
+          hosts.unparkHosts(queue);
+        }
+      } else if (queue.workers.selectActiveSlots(state, registered)) {
         hosts.unparkHosts(queue);
       }
       if (queue.workers.hasActiveSlot()) {
+        running.add(registered);
         deliveries.reassignSilentDeliveries(queue, connectionCount);
       }
     }
