@@ -49,7 +49,7 @@ def create_doubt_mutation(provider="keyed", is_first_attempt_open=True, reply="4
         calls[:] = [
             entry for entry in calls if entry["kind"] != "call" or entry["key"] != obligation["idempotency_key"]
         ]
-        calls.append({**send, "call": "self-test", "key": obligation["idempotency_key"]})
+        calls.append({**send, "call": "self-test", "provider": provider, "key": obligation["idempotency_key"]})
         calls.append({"kind": "end", "call": "self-test", "time": send["time"], "reply": reply})
 
     return add_rejected_doubt
