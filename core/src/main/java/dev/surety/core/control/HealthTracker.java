@@ -5,6 +5,7 @@ import dev.surety.protocol.HealthSignals;
 import dev.surety.protocol.Member;
 import dev.surety.protocol.NodeStatus;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -15,7 +16,8 @@ import java.util.stream.Collectors;
  * Evaluates each node by its response time: the round trip that most of its peers measure, plus the
  * stall of its event loops and the sync of its log. A node is slow only in comparison with the
  * others, so a slow network or a load that affects all of them makes none unhealthy. While only its
- * event loops stall, its commit time counts too.
+ * event loops stall, its commit time counts too. The stall of a node that is only saturated does
+ * not count, because its leaders would saturate the next node. See journal/saturated-or-sick.md.
  */
 final class HealthTracker {
   private static final int MIN_SLOW_MS = 100;
@@ -25,6 +27,15 @@ final class HealthTracker {
    * A node whose event loops wait less for a core is not starved, however long its commits take.
    */
   private static final int MIN_STARVED_STALL_MS = 10;
+
+  /** A longer stall is a pause of the process, and no wait for a core. */
+  private static final int MAX_SATURATED_STALL_MS = 1000;
+
+  /** Workers, the kernel and bursts need the rest of a node's cores. */
+  private static final double MAX_SUSTAINABLE_CPU_SHARE = 0.6;
+
+  /** A node that gets less of the others' CPU time is starved. */
+  private static final double MIN_SATURATED_CPU_RATIO = 0.5;
 
   /** So that one window with slow commits makes no node unhealthy. */
   private static final int MAX_SCORED_COMMIT_MS = 150;
@@ -44,6 +55,9 @@ final class HealthTracker {
   /** Longer than a new worker takes to connect to all nodes. */
   private static final long MAX_TIME_WITHOUT_WORKER_NS = TimeUnit.SECONDS.toNanos(2);
 
+  /** Each round trip of a worker's connection, TLS and registration waits for an event loop. */
+  private static final int WORKER_ROUND_TRIP_COUNT = 8;
+
   /** {@code typicalMs} is the upper median of the other nodes. */
   private record Comparison(int ownMs, int typicalMs) {
     boolean isOutlier(int minMs) {
@@ -59,6 +73,7 @@ final class HealthTracker {
     long unhealthySinceNs;
     long timeWithoutLeaderNs;
     long timeWithoutWorkerNs;
+    int maxPollDelayMs;
     Set<String> missingProcessorIds = Set.of();
     long probationNs = RECOVERY_NS;
     long recurrenceWindowEndNs;
@@ -105,6 +120,11 @@ final class HealthTracker {
       health.missingProcessorIds = coverage.listMissingProcessorIds(id);
       boolean lacksWorker = isContinuing && !health.missingProcessorIds.isEmpty();
       health.timeWithoutWorkerNs = lacksWorker ? health.timeWithoutWorkerNs + stepNs : 0;
+      if (!lacksWorker) {
+        health.maxPollDelayMs = 0;
+      } else if (health.unhealthyReason.isEmpty()) {
+        health.maxPollDelayMs = Math.max(health.maxPollDelayMs, node.getSignals().getPollDelayMs());
+      }
       if (health.unhealthyReason.isEmpty()) {
         health.unhealthySinceNs = nowNs;
       }
@@ -163,8 +183,18 @@ final class HealthTracker {
             id -> Math.max(commits.getMeanCommitMs(id), responsesMs.getOrDefault(id, 0)));
     boolean respondsSlowly = response.isOutlier(MIN_SLOW_MS);
     // A probe waits for a core once, and a commit many times.
-    boolean isSlow =
-        respondsSlowly || (stall.isOutlier(MIN_STARVED_STALL_MS) && commit.isOutlier(MIN_SLOW_MS));
+    boolean isStarved = stall.isOutlier(MIN_STARVED_STALL_MS) && commit.isOutlier(MIN_SLOW_MS);
+    if (isSaturated(node, observed)) {
+      // The round trip and the sync each include a wait for a core too.
+      int syncMs = node.getSignals().getSyncMs();
+      int roundTripMs = response.ownMs() - stall.ownMs() - syncMs;
+      int deviceMs = Math.max(0, roundTripMs - stall.ownMs()) + Math.max(0, syncMs - stall.ownMs());
+      respondsSlowly =
+          new Comparison(deviceMs, response.typicalMs()).isOutlier(MIN_SLOW_MS)
+              && LeaderLoad.isSaturated(deviceMs * 1e6, commit.typicalMs() * 1e6);
+      isStarved = false;
+    }
+    boolean isSlow = respondsSlowly || isStarved;
     int responseMs =
         respondsSlowly ? response.ownMs() : Math.min(commit.ownMs(), MAX_SCORED_COMMIT_MS);
     double change = isSlow ? responseMs * (stepNs / 1e9) : -SICK_SCORE * stepNs / RECOVERY_NS;
@@ -185,6 +215,28 @@ final class HealthTracker {
               : "It is starved of CPU: it commits in %d ms and the others in %d ms, with an event loop stall of %d ms"
                   .formatted(commit.ownMs(), commit.typicalMs(), stall.ownMs());
     }
+  }
+
+  /**
+   * Whether the node uses about as much CPU time as the other healthy nodes, which have no cores
+   * for its work. {@link LeaderPenalty} then relieves it by one leader at a time.
+   */
+  private boolean isSaturated(NodeStatus node, ObservedStatus observed) {
+    HealthSignals own = node.getSignals();
+    List<HealthSignals> others =
+        observed.listOtherNodes(node.getNodeId()).stream()
+            .filter(other -> observed.isRunning(other.getNodeId()))
+            .filter(other -> !isUnhealthy(other.getNodeId()))
+            .map(NodeStatus::getSignals)
+            .filter(signals -> signals.getCoreCount() > 0)
+            .toList();
+    long otherMillicores = others.stream().mapToLong(HealthSignals::getUsedMillicores).sum();
+    long otherCoreCount = others.stream().mapToLong(HealthSignals::getCoreCount).sum();
+    return own.getStallMs() < MAX_SATURATED_STALL_MS
+        && !others.isEmpty()
+        && own.getUsedMillicores() >= MIN_SATURATED_CPU_RATIO * otherMillicores / others.size()
+        && own.getUsedMillicores() + otherMillicores
+            > MAX_SUSTAINABLE_CPU_SHARE * 1000 * otherCoreCount;
   }
 
   private static Comparison compareNodes(
@@ -230,7 +282,10 @@ final class HealthTracker {
     if (health.timeWithoutLeaderNs > MAX_TIME_WITHOUT_LEADER_NS) {
       return "It cannot reach the metadata leader, which issues the permits for calls";
     }
-    if (health.timeWithoutWorkerNs > MAX_TIME_WITHOUT_WORKER_NS) {
+    long pollDelayNs =
+        TimeUnit.MILLISECONDS.toNanos(Math.min(health.maxPollDelayMs, MAX_SATURATED_STALL_MS));
+    if (health.timeWithoutWorkerNs
+        > MAX_TIME_WITHOUT_WORKER_NS + WORKER_ROUND_TRIP_COUNT * pollDelayNs) {
       return "The workers of %s are connected only to other nodes. Check that they can reach %s"
           .formatted(health.missingProcessorIds, node.getMember().getUrl());
     }

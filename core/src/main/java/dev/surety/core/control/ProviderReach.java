@@ -18,10 +18,7 @@ import org.jspecify.annotations.Nullable;
  * it has had time for one: its leaders may never call that account.
  */
 public final class ProviderReach {
-  /**
-   * Exceeds the age of a reachable node's status, and that of a reply from a fast provider to a
-   * saturated node. Moving that node's leaders would overload the others. See journal/zone-loss.md.
-   */
+  /** Exceeds the age of a reachable node's status, and three retransmissions of a packet. */
   private static final long MIN_OVERDUE_MS = 1750;
 
   private static final int OVERDUE_LATENCY_RATIO = 4;
@@ -49,7 +46,7 @@ public final class ProviderReach {
       Finding finding =
           findings.containsKey(calls.getId())
               ? findings.get(calls.getId())
-              : findWitness(calls, others);
+              : findWitness(calls, own.getSignals().getPollDelayMs(), others);
       if (finding != null) {
         nextFindings.put(calls.getId(), finding);
         long lapsedMs = computeLapsedMs(calls.getFailing(), finding.overdueMs());
@@ -74,15 +71,19 @@ public final class ProviderReach {
   /**
    * The successes must overlap the failures, since an outage ends for one node after another. They
    * may lie between two failing calls, because a hanging call can hold the only concurrency slot.
+   *
+   * @param pollDelayMs does not count, because a reply of that age may be in a socket's buffer
    */
-  private static @Nullable Finding findWitness(AccountCalls own, List<NodeStatus> others) {
+  private static @Nullable Finding findWitness(
+      AccountCalls own, int pollDelayMs, List<NodeStatus> others) {
     FailingCalls failing = own.getFailing();
     long failingAgeMs = Math.max(failing.getFirstAgeMs(), failing.getPrecedingAgeMs());
     for (NodeStatus other : others) {
       for (AccountCalls calls : other.getSignals().getAccountsList()) {
         SuccessfulCalls successful = calls.getSuccessful();
         long overdueMs =
-            Math.max(MIN_OVERDUE_MS, OVERDUE_LATENCY_RATIO * successful.getLatencyMs());
+            Math.max(MIN_OVERDUE_MS, OVERDUE_LATENCY_RATIO * successful.getLatencyMs())
+                + pollDelayMs;
         if (calls.hasSuccessful()
             && calls.getId().equals(own.getId())
             && overdueMs < failing.getFirstAgeMs()

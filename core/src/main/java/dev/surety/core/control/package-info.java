@@ -7,7 +7,8 @@
  *
  * <ul>
  *   <li>Its response time is at least 100 ms and four times that of the others ({@code
- *       HealthTracker}). An event loop that is only busy adds nothing to that time.
+ *       HealthTracker}). An event loop that is only busy adds nothing to that time. Nor does a wait
+ *       for a core, if the node gets half of the others' CPU time and they have none to spare.
  *   <li>Only its heartbeats have reached its followers for 3 s, as when large packets are lost.
  *   <li>Its calls with one account fail or hang while those of another node succeed ({@code
  *       ProviderReach}). If no other node calls that account, the failure counts as the provider's.

@@ -56,6 +56,7 @@ final class CallTracker {
 
     // The remaining fields describe the calls since the last success.
     final List<String> streams = new ArrayList<>(MIN_FAILURE_COUNT);
+    final long[] streamStartsNs = new long[MIN_FAILURE_COUNT];
     int suspectCount;
     long failingSinceNs;
     long precedingStartNs;
@@ -80,8 +81,29 @@ final class CallTracker {
         && !history.streams.contains(request.stream())
         && laneFailuresNs.getOrDefault(LaneKey.of(request), Timing.NEVER)
             > history.lastSuccessEndNs) {
+      history.streamStartsNs[history.streams.size()] = nowNs;
       history.streams.add(request.stream());
       countSuspectCall(key, history, nowNs);
+    }
+  }
+
+  /**
+   * Reverts {@link #recordStart} for a call that had an open connection and wrote nothing. Its send
+   * lease ended because this node was late, which is no evidence about the provider.
+   */
+  void discardStart(PermitRequest request, long startNs) {
+    var key = new AccountKey(request.provider(), request.account());
+    History history = useHistory(key);
+    if (startNs == history.unansweredStartNs) {
+      history.unansweredStartNs = Timing.DISTANT_PAST;
+    }
+    int index = history.streams.indexOf(request.stream());
+    long[] startsNs = history.streamStartsNs;
+    if (index >= 0 && startsNs[index] == startNs) {
+      history.streams.remove(index);
+      System.arraycopy(startsNs, index + 1, startsNs, index, history.streams.size() - index);
+      history.suspectCount--;
+      failingAccounts.remove(key);
     }
   }
 

@@ -113,7 +113,12 @@ final class GrantedPermit implements Permit {
     EvidenceKind kind = evidence.getKind();
     boolean failed = FAILURE_KINDS.contains(kind) && !evidence.getMisconfigured();
     boolean refused = REFUSAL_KINDS.contains(kind) || evidence.getMisconfigured();
-    scheduler.calls.recordEnd(request, evidence, state == State.GRANTED ? grantNs : startNs, nowNs);
+    if (state == State.STARTED && kind == EvidenceKind.EVIDENCE_KIND_NOT_SENT) {
+      scheduler.calls.discardStart(request, startNs);
+    } else {
+      scheduler.calls.recordEnd(
+          request, evidence, state == State.GRANTED ? grantNs : startNs, nowNs);
+    }
     if (state == State.GRANTED) {
       releaseTokens(); // No request was written, so the evidence is no reply from the provider.
     } else {

@@ -16,6 +16,9 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The view of node b, which reaches c. */
 class HealthTrackerTest {
@@ -31,6 +34,11 @@ class HealthTrackerTest {
   private final HealthTracker tracker = new HealthTracker();
   private Map<String, Integer> workerVersions = Map.of();
   private int syncMs;
+
+  /** Each node has 8 cores. */
+  private int usedMillicores;
+
+  private HealthSignals signalsOfB = HealthSignals.getDefaultInstance();
   private long nowNs;
 
   @Test
@@ -127,6 +135,58 @@ class HealthTrackerTest {
     assertThat(tracker.getUnhealthyReasons()).containsOnlyKeys("b");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {20, 60, 300})
+  void saturatedNodeIsNotUnhealthyWhileTheOthersHaveNoSpareCores(int stallMs) {
+    usedMillicores = 4600;
+    signalsOfB = HealthSignals.newBuilder().setUsedMillicores(3000).setSyncMs(stallMs).build();
+
+    observeCommits(stallMs, /* otherCommitMs= */ 15);
+
+    assertThat(tracker.getUnhealthyReasons()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    // It gets under half of the others' CPU time.
+    "4600, 2000, 60, 0",
+    // The others have cores for its work.
+    "2000, 2000, 60, 0",
+    // It is paused, as by its garbage collector.
+    "4600, 7000, 1500, 0",
+    // Its disk is slow.
+    "4600, 4600, 20, 200"
+  })
+  void slowNodeUnderLoadIsUnhealthy(
+      int otherMillicores, int ownMillicores, int stallMs, int ownSyncMs) {
+    usedMillicores = otherMillicores;
+    signalsOfB =
+        HealthSignals.newBuilder().setUsedMillicores(ownMillicores).setSyncMs(ownSyncMs).build();
+
+    observeCommits(stallMs, /* otherCommitMs= */ 15);
+
+    assertThat(tracker.getUnhealthyReasons()).containsOnlyKeys("b");
+  }
+
+  @Test
+  void workerGetsMoreTimeToConnectToANodeThatPollsLate() {
+    workerVersions = Map.of("c", 2);
+    signalsOfB = HealthSignals.newBuilder().setPollDelayMs(500).build();
+    observeFor(5, "a", "a");
+    assertThat(tracker.getUnhealthyReasons()).isEmpty();
+
+    observeFor(2, "a", "a");
+    assertThat(tracker.getUnhealthyReasons()).containsOnlyKeys("b");
+  }
+
+  private HealthSignals.Builder createSignals(String nodeId) {
+    return HealthSignals.newBuilder()
+        .setSyncMs(syncMs)
+        .setCoreCount(8)
+        .setUsedMillicores(usedMillicores)
+        .mergeFrom(nodeId.equals("b") ? signalsOfB : HealthSignals.getDefaultInstance());
+  }
+
   private void observeCommits(int stallMsOfB, long otherCommitMs) {
     for (int step = 1; step <= 100; step++) {
       var nodes = new TreeMap<String, NodeStatus>();
@@ -144,7 +204,7 @@ class HealthTrackerTest {
         .setNodeId(nodeId)
         .setJoined(true)
         .setMetadataLeaderId("a")
-        .setSignals(HealthSignals.newBuilder().setStallMs(stallMs).setSyncMs(syncMs))
+        .setSignals(createSignals(nodeId).setStallMs(stallMs))
         .addReplicas(
             ReplicaStatus.newBuilder()
                 .setPartition(nodeId.charAt(0) - 'a')
@@ -164,6 +224,7 @@ class HealthTrackerTest {
                     NodeStatus.newBuilder()
                         .setNodeId(id)
                         .setJoined(true)
+                        .setSignals(createSignals(id))
                         .addAllWorkers(listWorkers(id))
                         .setMetadataLeaderId(leaderId)
                         .build()));

@@ -26,6 +26,7 @@ class ProviderReachTest extends SchedulingFixture {
   private static final Reply APPLIED = new Reply(EvidenceKind.EVIDENCE_KIND_APPLIED, 0.02);
   private static final Reply TIMEOUT = new Reply(EvidenceKind.EVIDENCE_KIND_UNKNOWN, 2);
   private static final Reply HANGING = new Reply(EvidenceKind.EVIDENCE_KIND_UNKNOWN, 10);
+  private static final Reply NOT_SENT = new Reply(EvidenceKind.EVIDENCE_KIND_NOT_SENT, 0.001);
   private static final List<AccountId> ACCOUNTS =
       List.of(AccountId.newBuilder().setProvider("p").build());
 
@@ -33,6 +34,9 @@ class ProviderReachTest extends SchedulingFixture {
       Stream.generate(ProviderReach::new).limit(NODE_COUNT).toList();
   private final Set<Integer> accusedIndexes = new HashSet<>();
   private int streamCount;
+
+  /** Of node 1. */
+  private int pollDelayMs;
 
   @BeforeEach
   void startCalls() {
@@ -42,7 +46,6 @@ class ProviderReachTest extends SchedulingFixture {
 
   @ParameterizedTest
   @CsvSource({
-    "EVIDENCE_KIND_NOT_SENT,0.001",
     "EVIDENCE_KIND_UNKNOWN,2",
     "EVIDENCE_KIND_UNKNOWN,30",
     "EVIDENCE_KIND_MISCONFIGURED,0.02"
@@ -51,6 +54,46 @@ class ProviderReachTest extends SchedulingFixture {
     lanes.provider =
         request -> request.stream().startsWith("1-") ? new Reply(kind, latencySeconds) : APPLIED;
     runLoad(2.5, 120);
+
+    assertThat(accusedIndexes).containsExactly(1);
+  }
+
+  @Test
+  void findsTheOneNodeThatCannotConnect() {
+    lanes.failsToConnect = request -> request.stream().startsWith("1-");
+    runLoad(2.5, 120);
+
+    assertThat(accusedIndexes).containsExactly(1);
+  }
+
+  @Test
+  void sendLeasesThatEndOnAnOpenConnectionAccuseNoNode() {
+    lanes.provider = request -> request.stream().startsWith("1-") ? NOT_SENT : APPLIED;
+    runLoad(10, 120);
+    assertThat(accusedIndexes).isEmpty();
+
+    lanes.provider = request -> request.stream().startsWith("1-") ? HANGING : APPLIED;
+    runLoad(30, 120);
+    assertThat(accusedIndexes).containsExactly(1);
+  }
+
+  @Test
+  void repliesThatTheEventLoopHasNotPolledAccuseNoNode() {
+    var unreadReply = new Reply(EvidenceKind.EVIDENCE_KIND_APPLIED, 4);
+    lanes.provider = request -> request.stream().startsWith("1-") ? unreadReply : APPLIED;
+    for (int step = 0; step < 45; step++) {
+      pollDelayMs = 100 * step;
+      runLoad(0.1, 120);
+    }
+
+    assertThat(accusedIndexes).isEmpty();
+  }
+
+  @Test
+  void findsASaturatedNodeWhoseCallsHang() {
+    pollDelayMs = 500;
+    lanes.provider = request -> request.stream().startsWith("1-") ? HANGING : APPLIED;
+    runLoad(3, 120);
 
     assertThat(accusedIndexes).containsExactly(1);
   }
@@ -167,15 +210,14 @@ class ProviderReachTest extends SchedulingFixture {
   @Test
   void outageOfTheProviderAccusesNoNode() {
     List<Reply> failures =
-        List.of(
-            TIMEOUT,
-            new Reply(EvidenceKind.EVIDENCE_KIND_NOT_SENT, 0.001),
-            new Reply(EvidenceKind.EVIDENCE_KIND_MISCONFIGURED, 0.02));
+        List.of(TIMEOUT, NOT_SENT, new Reply(EvidenceKind.EVIDENCE_KIND_MISCONFIGURED, 0.02));
     for (int round = 0; round < 60; round++) {
       Reply failure = failures.get(round % failures.size());
       int eventsPerSecond = round % 2 == 0 ? 120 : 10;
       lanes.provider = request -> failure;
+      lanes.failsToConnect = request -> failure.equals(NOT_SENT);
       runLoad(random.nextDouble(0.2, 10), eventsPerSecond);
+      lanes.failsToConnect = request -> false;
       lanes.provider = request -> APPLIED;
       runLoad(10, eventsPerSecond);
       assertThat(accusedIndexes).as("round %d", round).isEmpty();
@@ -233,6 +275,7 @@ class ProviderReachTest extends SchedulingFixture {
     return NodeStatus.newBuilder()
         .setSignals(
             HealthSignals.newBuilder()
+                .setPollDelayMs(index == 1 ? pollDelayMs : 0)
                 .addAllAccounts(cluster.getNode(index).permitNode.listAccountCalls(ACCOUNTS)))
         .build();
   }

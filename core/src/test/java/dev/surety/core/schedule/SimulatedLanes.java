@@ -12,6 +12,7 @@ import java.util.Random;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.IntToDoubleFunction;
+import java.util.function.Predicate;
 
 /** Uses permits as the reconciler does: acquire, commit, start, call, complete, and retry. */
 final class SimulatedLanes {
@@ -83,7 +84,7 @@ final class SimulatedLanes {
     private void startCall(PermitRequest request, Permit permit) {
       permit.recordCommit();
       attemptCount++;
-      if (!permit.tryStart()) {
+      if (failsToConnect.test(request) || !permit.tryStart()) {
         permit.complete(Evidence.newBuilder().setKind(EvidenceKind.EVIDENCE_KIND_NOT_SENT).build());
         process.schedule(0.025, this::acquirePermit);
         return;
@@ -121,6 +122,10 @@ final class SimulatedLanes {
   final CallLog log = new CallLog(new ArrayList<>());
   Function<PermitRequest, Reply> provider =
       request -> new Reply(EvidenceKind.EVIDENCE_KIND_APPLIED, 0.05);
+
+  /** Such a call ends without a start of its permit, which needs an open connection. */
+  Predicate<PermitRequest> failsToConnect = request -> false;
+
   IntToDoubleFunction commitSeconds;
   double commitFailureProbability;
   double maxBackoffSeconds = 10;

@@ -35,16 +35,24 @@ public final class HealthProbes {
   private final Map<String, DelayMeter> roundTrips = new ConcurrentHashMap<>();
   private final DelayMeter stalls = new DelayMeter();
   private final DelayMeter syncs = new DelayMeter();
+  private final CpuMeter cpu = new CpuMeter();
+  private final PollMeter polls;
   private int loopIndex;
 
-  public HealthProbes(ClusterView view, RaftNode raft, PermitService permits, EventLoops loops) {
+  /** {@code interval} is the time between two calls of {@link #takeSamples}. */
+  public HealthProbes(
+      ClusterView view, RaftNode raft, PermitService permits, EventLoops loops, Duration interval) {
+    polls = new PollMeter(loops, interval);
     this.view = view;
     this.raft = raft;
     this.permits = permits;
     this.loops = loops;
   }
 
-  /** Samples the log, one event loop, and {@code replies} to the requests that were just sent. */
+  /**
+   * Samples the CPU, the log, the event loops, and {@code replies} to the requests that were just
+   * sent.
+   */
   public synchronized void takeSamples(Map<String, CompletableFuture<byte[]>> replies) {
     long startNs = System.nanoTime();
     LongSupplier getElapsedNs = () -> System.nanoTime() - startNs;
@@ -54,6 +62,8 @@ public final class HealthProbes {
                 roundTrips.computeIfAbsent(peerId, _ -> new DelayMeter()), reply, getElapsedNs));
     // A node that returns is not slow for having been away.
     roundTrips.keySet().removeIf(peerId -> view.getStatus(peerId) == null);
+    cpu.takeSample();
+    polls.probeLoops();
     syncs.addSample(raft.getSyncTime()::toNanos);
     loopIndex = (loopIndex + 1) % EventLoops.getThreadCount(loops.primary().size());
     probeLoop(
@@ -72,6 +82,9 @@ public final class HealthProbes {
         HealthSignals.newBuilder()
             .setStallMs(stalls.getDelayMs())
             .setSyncMs(syncs.getDelayMs())
+            .setPollDelayMs(polls.getDelayMs())
+            .setUsedMillicores(cpu.getUsedMillicores())
+            .setCoreCount(cpu.getCoreCount())
             .addAllAccounts(permits.listAccountCalls(failingIds));
     roundTrips.forEach(
         (peerId, meter) ->

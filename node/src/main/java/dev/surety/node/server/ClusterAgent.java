@@ -184,7 +184,7 @@ public final class ClusterAgent implements AutoCloseable {
     scrubber = new Scrubber(nodeId, raft.getNetwork(), replicas);
     var election = new MetadataElection(metadata, copy, replicas);
     permits = new PermitService(nodeId, raft.getNetwork(), clock, election);
-    probes = new HealthProbes(view, raft, permits, loops);
+    probes = new HealthProbes(view, raft, permits, loops, GOSSIP_INTERVAL);
     health =
         new NodeHealth(
             options,
