@@ -4,7 +4,7 @@ A second reader (a model) wrote none of these changes, and compared each existin
 
 ## Two bugs
 
-**A rerun can charge an amount twice without an override.** The invoicing workload found that in seeds 1024000066 and 1024000093, and was then changed so that both versions take a carried amount at the same events. That is looser, and no rule justifies it: the manual says what the rebuilt state is, but not that it can repeat an effect. With that one condition reverted, 1 of the 200 seeds from 1024000000 fails (1024000093). `RerunStateTest.chargesAFeeOnceAfterARerun` shows it, and is expected to fail. The rerun refuses three events, accepts the fourth, and its rebuild restores a pending fee that the third has already charged. Without the rerun, the same deploy charges the fee once.
+**A rerun can charge an amount twice without an override.** The invoicing workload found that in seeds 1024000066 and 1024000093, and was then changed so that both versions take a carried amount at the same events. That is looser, and no rule justifies it: the manual says what the rebuilt state is, but not that it can repeat an effect. With that one condition reverted, 1 of the 200 seeds from 1024000000 fails (1024000093). `RerunStateTest.chargesAFeeOnceAfterARerun` shows it, and [it is fixed](bugs/rerun-rebuild-restores-a-charged-amount.md). The rerun refuses three events, accepts the fourth, and its rebuild restores a pending fee that the third has already charged. Without the rerun, the same deploy charges the fee once.
 
 **An upgrade can lose the output of a waiting event.** Seed 9000000369 fails with "event is lost by a commit", and passes without `HeadUpdater.recordBacklogTypes`, which is new in this release. An event of a declared type waits for a worker. Before feature version 4, a version that never runs drops the type. After it, another version declares the type again. `AddedTypes` knows only the declarations that were replaced under version 4, so it takes the type for an added one, and the event never has a first run. `UpgradeBacklogTest.runsTheEventAcrossAnUpgrade` shows it, and [it is fixed](bugs/upgrade-omits-a-waiting-event-of-a-dropped-type.md). The same steps pass under version 3 alone and under version 4 alone. No changed check hid this: the seed was 1 of 340 with an upgrade that ran for the next section.
 
@@ -12,7 +12,7 @@ A second reader (a model) wrote none of these changes, and compared each existin
 
 | Check | Change | Verdict |
 |---|---|---|
-| The invoicing workload | See above | It stays, because it finds other faults of reruns. The directed test has the omitted case |
+| The invoicing workload | See above | **Strict again** in the seeds from 1024000000. The changed workload finds other faults of reruns, and stays in those from 1024500000 |
 | `RerunChecker.Receipt.EITHER` | A state could lack any outcome that was replaced before feature version 4 | That included outcomes which the follower had already received. **Strict again:** those are required. None of those 340 seeds violates it, and 140 of them had 287 such outcomes |
 | The audit's `is_observer_head` | An observer may lack any replaced outcome | The manual omits only those that it had not received. The audit has no record of that, so it would miss a rebuild that drops a received one, and its self-test has no such case. The simulation and `LaterOutputTest` check the exact rule. Unchanged |
 | Mutant `EVICT_BEFORE_THE_LAST_CALL` | `LaneEvictionTest` detects it, instead of two seeds | That test restates the mutated condition, so nothing shows that the condition protects an outcome. Four schedules of permits, slow calls and new lanes, each with 12 and 40 jobs, were tried for a better detector; those with a small cache did not detect the mutant. Unchanged |

@@ -25,8 +25,8 @@ Writing the simulation's processors (`InvoicingProcessors`) showed two more case
 
 That leaves a window. If a request is interrupted, or another version ends the rerun, between those two events, the outcome is delivered. The manual says to repeat the request before the resume. Closing it would take one commit for all events of a stream.
 
-**The rebuild itself.** In seed 1024000066 of the first version of the workload, the fixed code took a carried amount at another event than the old code had. The rebuilt state then carried it twice, although no rerun recorded anything. No rule about reruns can prevent that: `REBUILD` declares that the new code's state is right for the effects that the old code has had. The manual now says so, and the workload's versions agree on which events take the amount.
+**The rebuild itself.** In seed 1024000066 of the first version of the workload, the fixed code took a carried amount at another event than the old code had. The rebuilt state then carried it twice, although no rerun recorded anything. The first conclusion was that no rule about reruns can prevent that, and the workload was changed so that its versions agreed. That was wrong: [a refusal does](bugs/rerun-rebuild-restores-a-charged-amount.md).
 
 ## Runs
 
-The existing workloads pass the override, so that they rerun as much as before. The seeds from 1024000000 pass none, and check that no order is charged twice. 500 of them recorded 438 obligations in reruns, without a violation. So did 500 seeds from 1000000000 with 4,391, and 400 from 70000000 had no violation either.
+The existing workloads pass the override, so that they rerun as much as before. The seeds from 1024000000 do not override `later_output`, and check that no order is charged twice. 500 of them recorded 438 obligations in reruns, without a violation. So did 500 seeds from 1000000000 with 4,391, and 400 from 70000000 had no violation either.

@@ -156,7 +156,7 @@ class Operator(Clients):
             )
             since = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(time.time() - 15))
             # Every call emits a mark, so only an override reruns a processed event.
-            override = "override=later_output&" if action == "rerun" and kind < 0.93 else ""
+            override = "override=earlier_output,later_output&" if action == "rerun" and kind < 0.93 else ""
             entry, items = await self.list_items(
                 f"/v1/processors/ledger/{action}?since={since}&prefix={quote(prefix)}&{override}",
                 "items",

@@ -113,7 +113,8 @@ class Operator(Clients):
             for seconds in (until - 12, until)
         )
         # Every step has an output, and none includes the work of a deferred event.
-        path = f"/v1/processors/pool/rerun?since={since_text}&until={until_text}&override=later_output&"
+        path = f"/v1/processors/pool/rerun?since={since_text}&until={until_text}&"
+        path += "override=earlier_output,later_output&"
         deferred_ids = dict(self.deferred_ids)
         entry, items = await self.list_items(path, "items", 1000, "POST", {"comment": "audit"})
         accepted = [(item["stream"], item["offset"]) for item in items if not item["refusal"]]

@@ -132,6 +132,9 @@ class BadDeployTest {
     assertThat(runAction(BULK_ACTION_RERUN, false))
         .containsExactly("unproven", "later_output", "fulfilled", "later_output", "open");
     overrides = List.of("later_output");
+    assertThat(runAction(BULK_ACTION_RERUN, false))
+        .containsExactly("unproven", "earlier_output", "fulfilled", "earlier_output", "open");
+    overrides = List.of("earlier_output", "later_output");
     List<String> expected = List.of("unproven", "", "fulfilled", "", "open");
     assertThat(runAction(BULK_ACTION_RERUN, true)).isEqualTo(expected);
     assertThat(fixture.calls).isEmpty();

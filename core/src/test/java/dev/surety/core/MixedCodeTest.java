@@ -147,6 +147,7 @@ class MixedCodeTest extends BuildTestBase {
     runWorkers();
     second.recordsObligations = false;
     processEvents("usage2");
+    overrides = List.of("earlier_output");
     rerunEvents(deployWorker(first));
 
     Worker third = deployWorker(new Worker(raisesVersion ? 3 : 1, 0, 3, List.of()));

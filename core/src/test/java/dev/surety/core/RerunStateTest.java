@@ -15,12 +15,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The rebuild of a rerun also applies the new code to the state of the events that it refuses. The
  * processor charges each order once, and adds a pending fee to its next charge. Version 1 wrongly
- * ignores the orders of type "coupon". No request has an override.
+ * ignores the orders of type "coupon".
  */
 class RerunStateTest extends OperatorTestBase {
   private static final String FEE_KEY = "pending-fee";
@@ -47,9 +49,6 @@ class RerunStateTest extends OperatorTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The rebuild restores a pending fee that a refused event has charged",
-      withExceptions = AssertionError.class)
   void chargesAFeeOnceAfterARerun() {
     runAction(BULK_ACTION_RERUN);
     runWorker();
@@ -57,6 +56,31 @@ class RerunStateTest extends OperatorTestBase {
     runWorker();
 
     assertThat(listChargedItems()).doesNotHaveDuplicates();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 500})
+  void refusesTheEventsAfterOneThatKeepsItsCharge(int pageLimit) {
+    assertThat(sendPages(createBulkRequest(BULK_ACTION_RERUN).setLimit(pageLimit)))
+        .containsExactly("later_output", "later_output", "fulfilled", "earlier_output");
+    assertThat(listActions("rerun")).isEmpty();
+  }
+
+  @Test
+  void refusesTheEventsAfterAChargeOfATypeThatTheNewCodeDrops() {
+    deployVersion(++version, "coupon", "fee");
+
+    assertThat(runAction(BULK_ACTION_RERUN))
+        .containsExactly("later_output", "later_output", "earlier_output");
+  }
+
+  @Test
+  void recordsTheOverride() {
+    overrides = List.of("earlier_output");
+
+    assertThat(runAction(BULK_ACTION_RERUN))
+        .containsExactly("later_output", "later_output", "fulfilled", "");
+    assertThat(listActions("rerun").getFirst().getOverridesList()).isEqualTo(overrides);
   }
 
   @Test

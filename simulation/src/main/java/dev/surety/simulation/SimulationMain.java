@@ -28,6 +28,7 @@ public final class SimulationMain {
         900000000   Restores from copies with timers, chained outcomes and supersede keys
         1000000000  Imports, pauses, bulk cancellations, resubmits and reruns
         1024000000  The same, with processors that deduplicate, carry forward and compensate
+        1024500000  The same, with versions that carry alike, and the override earlier_output
         9000000000  Reruns, and the rollback and removal of a processor
 
         Offset      Adds

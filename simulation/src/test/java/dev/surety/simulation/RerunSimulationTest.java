@@ -22,12 +22,19 @@ class RerunSimulationTest {
 
   @Test
   void chargesNoOrderTwiceThroughAState() {
-    long rerunCount =
-        LongStream.range(0, 100)
-            .mapToObj(index -> SimulatedCluster.runSeed(SeedRanges.FIRST_INVOICING_SEED + index))
+    assertThat(countInvoicingReruns(SeedRanges.FIRST_COMPATIBLE_INVOICING_SEED)).isGreaterThan(20);
+  }
+
+  @Test
+  void chargesNoOrderTwiceIfVersionsCarryItToDifferentEvents() {
+    assertThat(countInvoicingReruns(SeedRanges.FIRST_INVOICING_SEED)).isPositive();
+  }
+
+  private static long countInvoicingReruns(long firstSeed) {
+    return LongStream.range(0, 100)
+            .mapToObj(index -> SimulatedCluster.runSeed(firstSeed + index))
             .mapToLong(result -> result.counts().getOrDefault("rerun/invoicing", 0L))
             .sum();
-    assertThat(rerunCount).isGreaterThan(20);
   }
 
   @ParameterizedTest

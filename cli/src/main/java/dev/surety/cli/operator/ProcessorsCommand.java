@@ -343,7 +343,7 @@ public final class ProcessorsCommand {
               paramLabel = "REFUSAL",
               split = ",",
               description =
-                  "later_output or predates_upgrade: run such events too. Check first that no later output includes their work.")
+                  "earlier_output, later_output or predates_upgrade: run such events too. Check first that no other output includes their work.")
           @Nullable List<String> overrides)
       throws IOException {
     options.runAction(

@@ -44,8 +44,10 @@ class BadDeployIT {
     runCommand("processors retry-parked scripted", "Applied: 1.");
     cluster.deploy(ScriptedProcessor.Fixed.class);
     cluster.waitUntil("version 2", () -> getProcessor().path("version").asInt() == 2);
+    String override = "processors rerun scripted --since 2020-01-01 --override ";
     runCommand(
-        "processors rerun scripted --since 2020-01-01", "fulfilled", "Applied: 2. Refused: 1");
+        "processors rerun scripted --since 2020-01-01 --dry-run", "earlier_output", "Would apply: 0. Refused: 3");
+    runCommand(override + "earlier_output", "fulfilled", "Applied: 2. Refused: 1");
     assertThat(cluster.getCount("c")).isZero();
     runCommand("processors resume scripted", "active");
     runCommand("providers resume instant", "instant");
@@ -54,8 +56,7 @@ class BadDeployIT {
     cluster.awaitEffects("c", List.of("held0"));
     assertThat(cluster.getCount("a")).isEqualTo(4);
     runCommand("processors rerun scripted --since 2020-01-01", "Applied: 0. Refused: 5");
-    String override = "processors rerun scripted --since 2020-01-01 --override ";
-    runCommand(override + "later_output,predates_upgrade", "Applied: 0. Refused: 5");
+    runCommand(override + "earlier_output,later_output,predates_upgrade", "Applied: 0. Refused: 5");
     cluster.runCommand(override + "fulfilled", /* succeeds= */ false, "override: expected");
 
     runCommand("processors remove scripted", "removed");

@@ -181,14 +181,19 @@ final class RerunScanner {
     long offset = position.getEventOffset();
     for (; offset < endOffset && !isPageFull(); offset++) {
       StreamRecord record = readRecord(keys, offset);
-      if (!mayBeSelected(record)) {
+      if (!mayBeSelected(record) && !hasDroppedType(record)) {
         continue;
       }
       RerunEvent event = joinObligations(keys, offset, nextOffset);
       if (event == null) {
         break;
       }
-      if (!isSelected(record) && !hasSelectedObligation(keys, rules, event)) {
+      if (!Selectors.matchesTime(selector, record.getTimeMs())
+          && !hasSelectedObligation(keys, rules, event)) {
+        continue;
+      }
+      if (!mayBeSelected(record)) {
+        recordKeptOutput(rules, event);
         continue;
       }
       boolean predatesMarks = unmarkedOutputs.predatesMarks(record);
@@ -217,12 +222,16 @@ final class RerunScanner {
         }
         refusal = laterOutputs.findRefusal(causeOffset, overrides);
       }
+      if (refusal == null && position.getHasEarlierOutput()) {
+        refusal = new RerunRules.Refusal(RerunRules.EARLIER_OUTPUT, -1);
+      }
       BulkItem.Builder item = page.addItemsBuilder().setStream(keys.getStream()).setOffset(offset);
       if (refusal == null) {
         rerun.addEvents(event);
         items.add(item);
         position.setHasMarks(true);
       } else {
+        recordKeptOutput(rules, event);
         item.setRefusal(refusal.reason());
         if (refusal.obligationOffset() >= 0) {
           item.setObligationOffset(refusal.obligationOffset());
@@ -266,6 +275,15 @@ final class RerunScanner {
     }
     position.setEventOffset(offset);
     return offset >= endOffset;
+  }
+
+  /** Makes the stream's later events depend on an override if {@code refused} has an output. */
+  private void recordKeptOutput(RerunRules rules, RerunEvent refused) {
+    if (!position.getHasEarlierOutput()
+        && state.hasCommitted(Rule.LATER_OUTPUTS)
+        && !overrides.contains(RerunRules.EARLIER_OUTPUT)) {
+      position.setHasEarlierOutput(rules.keepsOutput(refused, processor.getVersion()));
+    }
   }
 
   /** Lets the next page find the obligations of {@code event} again. */
@@ -318,6 +336,12 @@ final class RerunScanner {
     return !record.getImported()
         && (!selector.hasUntilMs() || record.getTimeMs() < selector.getUntilMs())
         && EventFilter.matches(processor, record);
+  }
+
+  /** Whether only earlier code declared {@code record}, so that the rebuild omits it. */
+  private boolean hasDroppedType(StreamRecord record) {
+    return !EventFilter.matches(processor, record)
+        && EventFilter.wasDeclared(processor, state.getDeployment(processor.getId()), record);
   }
 
   /** An event that waited has its obligations recorded long after its own time. */

@@ -39,6 +39,9 @@ public final class RerunRules {
   /** The reason of a refusal for which records are missing. */
   public static final String TRIMMED = "trimmed";
 
+  /** An earlier selected event is not run again, and {@link #keepsOutput}. */
+  public static final String EARLIER_OUTPUT = "earlier_output";
+
   /** See {@link LaterOutputs}. */
   public static final String LATER_OUTPUT = "later_output";
 
@@ -46,7 +49,7 @@ public final class RerunRules {
   public static final String PREDATES_UPGRADE = "predates_upgrade";
 
   /** The refusals that an operator can override, because the output may be unrelated. */
-  public static final List<String> OVERRIDABLE_REFUSALS = List.of(LATER_OUTPUT, PREDATES_UPGRADE);
+  public static final List<String> OVERRIDABLE_REFUSALS = List.of(EARLIER_OUTPUT, LATER_OUTPUT, PREDATES_UPGRADE);
 
   /** The id of every request that began before feature version 2. */
   static final long NO_REQUEST_ID = 0;
@@ -166,6 +169,19 @@ public final class RerunRules {
     return OutputChecks.isOutdated(stream, processorId, eventOffset, mark)
         ? new Refusal(LATER_OUTPUT, -1)
         : null;
+  }
+
+  /**
+   * Whether {@code event} has an output that a rebuild by {@code version} may not reproduce. Work
+   * that the new code leaves to a later event is then done twice. An obligation without an effect
+   * counts too, because a processor can carry its outcome forward.
+   */
+  public boolean keepsOutput(RerunEvent event, int version) {
+    RerunMark mark = loadMark(event);
+    return !mark.getCompletedVersionsList().contains(version)
+        && (mark.getObligationOffsetsList().stream()
+                .anyMatch(offset -> offset >= mark.getReplacedUntilOffset())
+            || IndirectOutputs.findOutput(stream, processorId, event.getOffset()) != null);
   }
 
   public boolean isReplaced(ObligationRecorded recorded, long offset) {

@@ -52,7 +52,7 @@ components:
                     offset: {type: integer}
                     obligation_id: {type: [string, "null"]}
                     refusal:
-                      enum: [too_late, already_withdrawn, changed, needs_reason, not_allowed, open, fulfilled, unproven, superseded, followed_up, later_output, behind, replaced, already_rerun, undeclared_timer, newer_timer, trimmed, predates_upgrade, predates_restore, may_precede_registration, too_early, not_listed, rescheduled, overdue, withdrawn, behind_earlier, overtaken, unknown_provider, null]
+                      enum: [too_late, already_withdrawn, changed, needs_reason, not_allowed, open, fulfilled, unproven, superseded, followed_up, earlier_output, later_output, behind, replaced, already_rerun, undeclared_timer, newer_timer, trimmed, predates_upgrade, predates_restore, may_precede_registration, too_early, not_listed, rescheduled, overdue, withdrawn, behind_earlier, overtaken, unknown_provider, null]
                       description: |
                         Why the item was left out. The manual's guides to bad deploys and recovery explain the others.
 
@@ -973,7 +973,7 @@ paths:
       summary: Run events without an effect again. Requires since
       x-scope: admin
       parameters:
-        - {name: override, in: query, description: "later_output, predates_upgrade, or both with a comma. Those refusals do not apply, and each stream records that", schema: {type: string}}
+        - {name: override, in: query, description: "Any of earlier_output, later_output and predates_upgrade, separated by commas. Those refusals do not apply, and each stream records that", schema: {type: string}}
         - {$ref: "#/components/parameters/since"}
         - {$ref: "#/components/parameters/until"}
         - {$ref: "#/components/parameters/prefix"}

@@ -17,8 +17,10 @@ import java.util.stream.Stream;
  * Two processors through whose states an event has effects. The first deduplicates orders, and
  * carries some cancelled ones forward to its next charge. The second compensates for other
  * cancelled orders, at once or at the next invoice. Each obligation's tag lists its orders.
+ *
+ * @param areVersionsCompatible whether all versions take the carried orders at the same events
  */
-record InvoicingProcessors(int version, String provider) {
+record InvoicingProcessors(int version, String provider, boolean areVersionsCompatible) {
   static final String ID = "invoicing";
   static final String COLLECTOR_ID = "collector";
   static final String TYPE = "invoice";
@@ -40,8 +42,8 @@ record InvoicingProcessors(int version, String provider) {
 
   record Invoice(String order, boolean hasCoupon) {}
 
-  static List<LoadedProcessor> loadProcessors(int version, String provider) {
-    var code = new InvoicingProcessors(version, provider);
+  static List<LoadedProcessor> loadProcessors(int version, String provider, boolean areVersionsCompatible) {
+    var code = new InvoicingProcessors(version, provider, areVersionsCompatible);
     ProcessorDefinition.Builder definition =
         ProcessorDefinition.newBuilder()
             .setVersion(version)
@@ -79,8 +81,7 @@ record InvoicingProcessors(int version, String provider) {
     StateKey<Boolean> charged = StateKey.of("charged", Boolean.class).forId(invoice.order());
     if (context.get(charged).isEmpty() && !(invoice.hasCoupon() && version == 1)) {
       context.set(charged, true);
-      // The versions agree on which events take the unpaid orders, so a rebuild does too.
-      boolean addsUnpaid = Policy.of(invoice.order()) != Policy.NONE;
+      boolean addsUnpaid = !areVersionsCompatible || Policy.of(invoice.order()) != Policy.NONE;
       context.set(UNPAID, addsUnpaid ? "" : unpaid);
       recordCharge(context, ID, (addsUnpaid ? unpaid : "") + invoice.order());
     }

@@ -43,6 +43,12 @@ public final class SeedRanges {
   /** The million seeds from here have processors whose events act through their states. */
   public static final long FIRST_INVOICING_SEED = FIRST_RERUN_SEED + 24_000_000;
 
+  /**
+   * In the second half of those, all versions take a carried amount at the same events, so the
+   * operator overrides earlier_output.
+   */
+  public static final long FIRST_COMPATIBLE_INVOICING_SEED = FIRST_INVOICING_SEED + 500_000;
+
   private static final long RANGE_SEED_COUNT = 100_000_000;
 
   /** The second half of each 10,000,000 seeds has five nodes and replicas. */

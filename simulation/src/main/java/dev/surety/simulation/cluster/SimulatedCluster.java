@@ -99,7 +99,7 @@ public final class SimulatedCluster {
     boolean sendsEvents = SeedRanges.isSentEventSeed(seed) || (trimsHistory && seed % 13 < 4);
     deniesListedWork = SeedRanges.isBulkDenialSeed(seed);
     courier = sendsEvents ? new SimulatedCourier(this) : null;
-    invoicing = SeedRanges.isInvoicingSeed(seed) ? new SimulatedInvoicing(this) : null;
+    invoicing = SeedRanges.isInvoicingSeed(seed) ? new SimulatedInvoicing(this, seed) : null;
     workerFaults = new SimulatedWorkerFaults(timeline, seed % 11 == 4);
     maxLaneCount =
         seed % 11 < 3 ? 4 + (int) (seed % 11) * 2 : PartitionSettings.DEFAULT_MAX_LANE_COUNT;

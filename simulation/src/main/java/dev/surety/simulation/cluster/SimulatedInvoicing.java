@@ -1,5 +1,6 @@
 package dev.surety.simulation.cluster;
 
+import dev.surety.core.rerun.RerunRules;
 import dev.surety.protocol.AppendRequest;
 import dev.surety.protocol.BulkAction;
 import dev.surety.protocol.BulkRequest;
@@ -8,23 +9,25 @@ import dev.surety.protocol.Selector;
 import dev.surety.worker.host.LoadedProcessor;
 import java.util.List;
 
-/** The client of {@link InvoicingProcessors}, and an operator who reruns without an override. */
+/** The client of {@link InvoicingProcessors}, and an operator who never overrides later_output. */
 final class SimulatedInvoicing {
   private static final int ORDER_COUNT = 12;
 
   private final SimulatedCluster cluster;
+  private final boolean areVersionsCompatible;
   private int version = 1;
   private int eventCount;
 
-  SimulatedInvoicing(SimulatedCluster cluster) {
+  SimulatedInvoicing(SimulatedCluster cluster, long seed) {
     this.cluster = cluster;
+    areVersionsCompatible = seed >= SeedRanges.FIRST_COMPATIBLE_INVOICING_SEED;
   }
 
   /** The version never falls, because the first one would forget orders that it ignores. */
   List<LoadedProcessor> loadProcessors(int release) {
     version = Math.max(version, release);
     return InvoicingProcessors.loadProcessors(
-        version, cluster.scenario.providers().getFirst().getName());
+        version, cluster.scenario.providers().getFirst().getName(), areVersionsCompatible);
   }
 
   /** They continue until the faults end. */
@@ -63,6 +66,11 @@ final class SimulatedInvoicing {
             .setOperator("root")
             .setConfigurationVersion(cluster.getConfiguration().getVersion())
             .setLimit(500);
+    if (areVersionsCompatible
+        && cluster.isUpgraded()
+        && request.getAction() == BulkAction.BULK_ACTION_RERUN) {
+      request.addOverrides(RerunRules.EARLIER_OUTPUT);
+    }
     clients.sendRequest(
         PartitionRequest.newBuilder()
             .setStream(timeline.drawItem(SimulatedClients.STREAMS))

@@ -11,6 +11,12 @@ class RerunMutantTest extends MutantTest {
         Detector.runTest("simulation.RerunSimulationTest#chargesNoOrderTwiceThroughAState");
     return List.of(
         new Mutant(
+            "RERUN_IGNORES_EARLIER_OUTPUTS",
+            "core.query.RerunScanner",
+            "refusal == null && position.getHasEarlierOutput()",
+            "false",
+            Detector.runTest("core.RerunStateTest#chargesAFeeOnceAfterARerun")),
+        new Mutant(
             "RERUN_IGNORES_LATER_OUTPUTS",
             "core.rerun.LaterOutputs",
             "getSourceEnd(processorId) > causeOffset",
