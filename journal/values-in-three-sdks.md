@@ -42,9 +42,9 @@ So a rollback costs more than before, and other events little more.
 
 ## Changes that are still silent
 
-- An edited copy of an element that moves to another identified parent loses its unknown fields. A mutated instance fails.
-- A sorted map's mark is lost through another language, and through a worker of 0.4.0. An `EnumSet` under `Set` loses its order.
-- `z.coerce.number()` and `z.coerce.string()` convert a null. The private fields of a class that was compiled below ES2022 are not seen.
-- Python's `model_fields_set` is not kept.
-- Python does not see the changes of a plain serializer for JSON on `Any` or a nested model, or of a wrap serializer outside a class.
-- A synchronized view of a `TreeMap` loses its order, and a subclass of `LinkedHashMap` its bound. A worker of 0.4.0 drops sort marks.
+[Five others are fixed](bugs/values-changed-silently-in-rare-shapes.md), and so is [the edited copy of an identified element](bugs/edited-copy-under-another-parent-loses-unknown-fields.md). For these, the fact that a fix needs is in neither the value nor its JSON:
+
+- An edited copy of an object without an identity field loses its unknown fields if its parent is replaced by another entity. It equals a new object in every respect. To refuse it would fail each replacement, which the parent's declaration exists to allow. Declare the field that identifies it.
+- A sorted map's mark is lost when another language or a worker of 0.4.0 writes the value. Those have no sorted map, or are released, and the result equals a map that was never sorted. A `SortedMap` or `SortedSet` needs no mark.
+- Python's `model_fields_set` is not kept, so `exclude_unset` omits nothing after a `get`. To write only the set fields would let a later release's default change stored state. To refuse a model with an unset field would stop nearly every program.
+- A Python serializer for JSON outside of any class can have its text stored as a number. Only a state key's type can have one, and state is read back and compared, so only another language can see a difference.

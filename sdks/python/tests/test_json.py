@@ -322,6 +322,22 @@ def test_a_json_serializer_decides_only_for_its_own_decimal():
     assert StateKey("key", list[TextAmount]).encode_value([amount]) == b'["10.00"]'
 
 
+def test_a_plain_serializer_of_any_or_of_a_model_decides_for_its_decimals():
+    class Price(BaseModel):
+        amount: Decimal
+
+    class Quote(BaseModel):
+        text: Annotated[Any, PlainSerializer(str, when_used="json")]
+        number: Annotated[Any, PlainSerializer(lambda it: it, when_used="json")]
+        formatted: Annotated[Price, PlainSerializer(lambda it: {"amount": str(it.amount)}, when_used="json")]
+        unchanged: Annotated[Price, PlainSerializer(lambda it: it, when_used="json")]
+
+    amount = Decimal("1.50")
+    quote = Quote(text=amount, number=amount, formatted=Price(amount=amount), unchanged=Price(amount=amount))
+    expected = b'{"text":"1.50","number":1.50,"formatted":{"amount":"1.50"},"unchanged":{"amount":1.50}}'
+    assert format_json(quote) == format_payload(quote) == expected
+
+
 def test_an_unpaired_surrogate_in_another_field_is_ignored():
     assert decode_value(Charge, r'{"cents":1,"preview":"\ud83d"}') == Charge(cents=1)
 

@@ -87,8 +87,10 @@ def test_an_identity_carries_fields_only_to_the_same_entity():
     identity = {"stable_identity": ["[number]", "lines[sku]"]}
     reordered = update_order(lambda it: increment_counts(Order(number=7, lines=it.items[::-1])), **identity)
     assert reordered["lines"] == incremented[::-1]
-    successor = {"number": 8, "lines": [{"sku": "a", "count": 1}]}
+    successor = {"number": 8, "lines": [{"sku": "c", "count": 1}]}
     assert update_order(lambda _: Order(**successor), STORED | {"paid": True}, **identity) == successor
+    with pytest.raises(ValueError, match="moves it to another entity"):
+        update_order(lambda _: Order(number=8, lines=[Line("a", 1)]), **identity)
     with pytest.raises(ValueError, match=UNDECLARED):
         update_order(increment_counts, {"number": 7, "lines": [FIRST, FIRST]}, **identity)
 

@@ -10,7 +10,17 @@ const CALENDAR_DAY = /^\d{4}-\d\d-\d\d(?!\d)/;
 const MAX_LAZY_DEPTH = 32;
 const MAX_SCHEMA_PART_COUNT = 100_000;
 
-const sharedObjects = new WeakMap<z.ZodType, Set<unknown>>();
+/** What `z.coerce` makes of a null, by the type of its schema. */
+const COERCED_NULLS: Partial<Record<string, unknown>> = { number: 0, string: 'null', boolean: false };
+
+interface SchemaValues {
+  /** Zod returns the objects in a value of `default`, `prefault` or `catch` themselves, to every caller. */
+  sharedObjects: Set<unknown>;
+  /** Those of `COERCED_NULLS` that the schema can return. */
+  coercedNulls: Set<unknown>;
+}
+
+const valuesBySchema = new WeakMap<z.ZodType, SchemaValues>();
 
 /**
  * Returns what `schema` reads, or throws an error that names each invalid field after `path`.
@@ -23,7 +33,7 @@ export function decodeJson<T>(
   path: string,
   formatValue?: (value: T) => string,
 ): T {
-  const check = new ResultCheck(path, getSharedObjects(schema));
+  const check = new ResultCheck(path, getSchemaValues(schema));
   let value = check.checkValue(requireValid(schema.safeParse(json), path), json) as T;
   if (check.hasSharedInstance) value = recreateValue(schema, value, path);
   let writtenText: string | undefined;
@@ -70,15 +80,18 @@ function listDateTexts(json: unknown, value: unknown): string[] {
   );
 }
 
-/** Zod returns the objects in a value of `default`, `prefault` or `catch` themselves, to every caller. */
-function getSharedObjects(schema: z.ZodType): Set<unknown> {
-  let objects = sharedObjects.get(schema);
-  if (!objects) {
-    objects = new Set();
-    collectDefaults(schema, objects, new Set(), 0);
-    sharedObjects.set(schema, objects);
+function getSchemaValues(schema: z.ZodType): SchemaValues {
+  let values = valuesBySchema.get(schema);
+  if (!values) {
+    const [sharedObjects, parts] = [new Set(), new Set<Partial<z.core.$ZodTypes>>()];
+    collectDefaults(schema, sharedObjects, parts, 0);
+    const coercedNulls = [...parts].flatMap(({ _zod }) =>
+      _zod && 'coerce' in _zod.def && _zod.def.coerce ? (COERCED_NULLS[_zod.def.type] ?? []) : [],
+    );
+    values = { sharedObjects, coercedNulls: new Set(coercedNulls) };
+    valuesBySchema.set(schema, values);
   }
-  return objects;
+  return values;
 }
 
 /** @param part a schema, or a part of its definition. A lazy schema can create further ones without end */
@@ -110,10 +123,12 @@ class ResultCheck {
   hasSharedInstance = false;
   readonly #path: string;
   readonly #sharedObjects: Set<unknown>;
+  readonly #coercedNulls: Set<unknown>;
   readonly #ancestors: object[] = [];
 
-  constructor(path: string, sharedObjects: Set<unknown>) {
+  constructor(path: string, { sharedObjects, coercedNulls }: SchemaValues) {
     this.#path = path;
+    this.#coercedNulls = coercedNulls;
     this.#sharedObjects = sharedObjects;
   }
 
@@ -121,6 +136,11 @@ class ResultCheck {
   checkValue(value: unknown, input: unknown): unknown {
     if (typeof value === 'number' && typeof input === 'bigint' && value === Number(input)) {
       throw new TypeError(`${this.#path}: ${input} would be rounded as a number. Read it with the schema bigInteger`);
+    }
+    if (input === null && this.#coercedNulls.has(value)) {
+      throw new TypeError(
+        `${this.#path}: null would be read as ${JSON.stringify(value)}. Add nullish() to its schema, or remove coerce`,
+      );
     }
     if (typeof value !== 'object' || value === null) return value;
     if (value instanceof Date) return this.#checkDate(value, input);

@@ -4,7 +4,9 @@ const NUMBER = /^(-?)(0|[1-9]\d*)(?:\.(\d+))?(?:[eE]([+-]?\d+))?$/;
 /** A double holds every number of up to 15 digits, unless its exponent is large. */
 const MAY_BE_INEXACT = /(?:^|[:,[])\s*-?(?:[\d.]{16}|[\d.]+[eE])/;
 const STRING_OR_NUMBER = /"[^"\\]*(?:\\.[^"\\]*)*"|-?\d[\d.eE+-]*/g;
-const PRIVATE_FIELD_USE = /this\.#[\w$]+(?![\w$(])/;
+/** Below ES2022, the constructor initializes a WeakMap, in the forms of tsc, esbuild, Babel and SWC. */
+const PRIVATE_FIELD_USE =
+  /this\.#[\w$]+(?![\w$(])|\b_[\w$]+\.set\(this,|(?:__privateAdd|_classPrivateFieldInitSpec|_class_private_field_init)\(this,\s*[\w$]+,/;
 const MAX_DEPTH = 256;
 
 /** A JSON number that is neither a `bigint` nor a value of a `number`, such as 1234567890123456.78. */

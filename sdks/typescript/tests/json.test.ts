@@ -130,6 +130,32 @@ test('an instance with a private field is refused', () => {
   assert.throws(() => formatJson({ price: new Money() }, 'data'), /data\.price: its class has private fields/);
 });
 
+test('a private field that was compiled to a WeakMap is refused', () => {
+  const _Money_cents = new WeakMap<object, number>();
+  const __privateAdd = (owner: object, field: WeakMap<object, number>, value: number) => field.set(owner, value);
+  class TscMoney {
+    constructor() {
+      _Money_cents.set(this, 5);
+    }
+  }
+  class EsbuildMoney {
+    constructor() {
+      __privateAdd(this, _Money_cents, 5);
+    }
+  }
+  for (const price of [new TscMoney(), new EsbuildMoney()]) {
+    assert.throws(() => formatJson({ price }, 'data'), /data\.price: its class has private fields/);
+  }
+});
+
+test('a null is not coerced to a scalar', () => {
+  for (const schema of [z.coerce.number(), z.coerce.string(), z.coerce.boolean()]) {
+    assert.throws(() => decodeJson(z.object({ a: schema }), { a: null }, 'data'), /null would be read as/);
+    assert.deepEqual(decodeJson(z.object({ a: schema.nullish() }), { a: null }, 'data'), { a: null });
+  }
+  assert.deepEqual(decodeJson(z.object({ a: z.number().catch(0) }), { a: null }, 'data'), { a: 0 });
+});
+
 test('no two results share an instance of a class from a default', () => {
   class Basket {
     items: string[] = [];

@@ -96,7 +96,9 @@ test('an identity carries fields only to the same entity', () => {
     number: 7,
     lines: [...incremented.toReversed(), { sku: 'c', count: 1 }],
   });
-  const next = { number: 8, lines: [{ sku: 'a', count: 1 }] };
+  const copied = { number: 8, lines: [{ sku: 'a', count: 1 }] };
+  assert.throws(() => updateOrder(options, () => copied), /moves it to another entity/);
+  const next = { number: 8, lines: [{ sku: 'c', count: 1 }] };
   assert.deepEqual(
     updateOrder(options, () => next, { ...STORED, paid: true }),
     next,

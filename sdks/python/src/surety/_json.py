@@ -30,7 +30,7 @@ from surety._schemas import (
     pair_members,
     unwrap_root,
 )
-from surety._wrap_serializers import create_tracing_serializer, restore_decimals
+from surety._wrap_serializers import FormattedText, create_tracing_serializer, restore_decimals
 
 _MAX_EXACT_INTEGER = 2**53
 _NUMBER_SHAPES = bytes.maketrans(b"123456789.E]} \t\r\n", b"0000000000e,,,,,,")
@@ -186,7 +186,7 @@ class _Correction:
         return converted if name in serializers.json_only_names else self._correct_value(value, converted, serializers)
 
     def _correct_value(self, value: Any, converted: Any, serializers: Serializers) -> Any:
-        if type(value) in _PLAIN_TYPES:
+        if type(value) in _PLAIN_TYPES or type(converted) is FormattedText:
             return converted
         if isinstance(value, Decimal) and converted == str(value):
             return value if self.restores_decimals else converted
@@ -217,7 +217,8 @@ class _Correction:
 
     def _correct_instance(self, value: Any, converted: Any) -> Any:
         serializers = get_class_format(type(value)).serializers
-        if serializers.json_wrap_names or (serializers.wrap_names and self.requires_every_field):
+        hides_fields = serializers.wrap_names and self.requires_every_field
+        if serializers.json_wrap_names or serializers.has_unchecked_plain or hides_fields:
             converted = self._correct_wrapped_values(value, converted)
         if WHOLE_VALUE in serializers.json_only_names:
             return converted

@@ -31,6 +31,8 @@ class Serializers:
     # Of all these, the ones in wrap mode, and those of them that apply only to JSON.
     wrap_names: set[str] = field(default_factory=set)
     json_wrap_names: set[str] = field(default_factory=set)
+    # Whether one of `unchecked_names` is in plain mode.
+    has_unchecked_plain: bool = False
 
     def has_name(self, name: str) -> bool:
         return name in self.json_only_names or name in self.other_names
@@ -76,6 +78,18 @@ def is_user_wrap_serializer(serialization: Schema) -> bool:
     return serialization.get("type") == "function-wrap" and not _is_builtin(serialization["function"])
 
 
+def has_unchecked_plain_serializer(schema: Schema) -> bool:
+    """Whether a plain serializer for JSON writes the value of `schema`, which can contain an undeclared Decimal."""
+    serialization = schema.get("serialization") or {}
+    return (
+        serialization.get("type") == "function-plain"
+        and is_json_only(serialization)
+        and not _is_builtin(serialization["function"])
+        and "type" in schema
+        and not _is_decimal_field(schema)
+    )
+
+
 def find_serializers(schema: object, name: str = WHOLE_VALUE, found: Serializers | None = None) -> Serializers:
     found = found or Serializers()
     if isinstance(schema, list | tuple):
@@ -89,6 +103,7 @@ def find_serializers(schema: object, name: str = WHOLE_VALUE, found: Serializers
             found.wrap_names.add(name)
             if is_json_only(serialization):
                 found.json_wrap_names.add(name)
+        found.has_unchecked_plain |= not is_class and has_unchecked_plain_serializer(schema)
         if function and not _is_builtin(function):
             if not is_json_only(serialization):
                 found.other_names.add(name)

@@ -8,12 +8,24 @@ from typing import Any
 from pydantic import TypeAdapter
 from pydantic_core import SchemaSerializer
 
-from surety._schemas import _CLASS_SCHEMA_TYPES, _DATA_KEYS, Schema, is_json_only, is_user_wrap_serializer
+from surety._schemas import (
+    _CLASS_SCHEMA_TYPES,
+    _DATA_KEYS,
+    Schema,
+    has_unchecked_plain_serializer,
+    is_json_only,
+    is_user_wrap_serializer,
+)
 
 # Takes the schema that has the serializer, the handler's argument and its result. Returns the corrected result.
 HandlerCorrection = Callable[[Schema, Any, Any], Any]
 
 _MARKER = os.urandom(16).hex()
+_TEXT_MARKER = os.urandom(16).hex()
+
+
+class FormattedText(str):
+    """A text that a plain serializer has returned. It stays a string, even if it spells the Decimal at its position."""
 
 
 class _DecimalText(str):
@@ -21,7 +33,10 @@ class _DecimalText(str):
 
 
 def create_tracing_serializer(value_type: type, correct_result: HandlerCorrection) -> SchemaSerializer:
-    """Its output marks each Decimal that a JSON-only wrap serializer has taken unchanged from its handler."""
+    """Its output marks each Decimal that a JSON-only wrap serializer has taken unchanged from its handler.
+
+    It also marks each text that a JSON-only plain serializer has returned.
+    """
 
     def copy_schema(schema: Any) -> Any:
         if isinstance(schema, list | tuple):
@@ -38,6 +53,8 @@ def create_tracing_serializer(value_type: type, correct_result: HandlerCorrectio
             copy["cls"] = object  # pydantic would reuse the class's own serializer.
         if is_user_wrap_serializer(schema.get("serialization") or {}):
             copy["serialization"]["function"] = _trace_function(schema, correct_result)
+        elif has_unchecked_plain_serializer(schema) and not is_class:
+            copy["serialization"]["function"] = _trace_plain_function(schema["serialization"]["function"])
         return copy
 
     adapter: TypeAdapter[Any] = TypeAdapter(value_type)
@@ -46,11 +63,13 @@ def create_tracing_serializer(value_type: type, correct_result: HandlerCorrectio
 
 
 def restore_decimals(converted: Any, traced: Any) -> Any:
-    """Returns `converted` with a Decimal for each text that is marked in `traced`."""
+    """Returns `converted` with a Decimal or a FormattedText for each text that is marked in `traced`."""
     if isinstance(converted, dict) and isinstance(traced, dict):
         return {name: restore_decimals(it, traced.get(name)) for name, it in converted.items()}
     if isinstance(converted, list) and isinstance(traced, list) and len(converted) == len(traced):
         return list(map(restore_decimals, converted, traced))
+    if isinstance(converted, str) and traced == _TEXT_MARKER + converted:
+        return FormattedText(converted)
     return Decimal(converted) if isinstance(converted, str) and traced == _MARKER + converted else converted
 
 
@@ -69,6 +88,10 @@ def _trace_function(schema: Schema, correct_result: HandlerCorrection) -> Callab
         return _map_leaves(result, lambda it: _MARKER + it if isinstance(it, _DecimalText) else it)
 
     return call_function
+
+
+def _trace_plain_function(function: Callable[..., Any]) -> Callable[..., Any]:
+    return lambda *arguments: _map_leaves(function(*arguments), lambda it: _TEXT_MARKER + it if type(it) is str else it)
 
 
 def _wrap_decimal(leaf: object) -> object:

@@ -189,10 +189,12 @@ export class FieldMerge {
     return unpaired;
   }
 
-  /** The entity of `removed` is gone, but the code can have changed an object in it and set that elsewhere. */
+  /** The entity of `removed` is gone, but the code can have set an object in it, or a copy of that, elsewhere. */
   #checkCarriedObjects(removed: LocatedNode, successors: Successors): void {
     for (const [node, location] of removed.location.listChildren(removed.node)) {
-      if (!this.#pairedNodes.has(node) && successors.containsInstance(node)) {
+      const field = node.isObject ? location.findIdentityField(node) : undefined;
+      const hasCopy = field !== undefined && successors.containsAddedIdentity({ node, location }, field);
+      if (hasCopy || (!this.#pairedNodes.has(node) && successors.containsInstance(node))) {
         refuseFields(node, location, 'the event changes its object and moves it to another entity');
       }
       this.#checkCarriedObjects({ node, location }, successors);

@@ -68,14 +68,25 @@ export class Successors {
 
   /** Whether an object has the value of `removed` in `field`, or one of its type has none. */
   mayContainIdentity(removed: LocatedNode, field: string): boolean {
-    const byIdentity = this.#byIdentity.get(field) ?? groupBy(this.#successors, ({ node }) => node.getIdentity(field));
-    this.#byIdentity.set(field, byIdentity);
-    const equal = byIdentity.get(removed.node.getIdentity(field)) ?? [];
+    const equal = this.#listByIdentity(removed.node, field);
     const anonymous = this.#unidentified.filter(({ node }) => node.getIdentity(field) === undefined);
     return (
       equal.some((successor) => isUnrelated(successor, removed.node)) ||
       [...equal, ...anonymous].some((successor) => haveSameType(removed, successor))
     );
+  }
+
+  /** Whether a new object of its type, without a stored counterpart, has the value of `removed` in `field`. */
+  containsAddedIdentity(removed: LocatedNode, field: string): boolean {
+    return this.#listByIdentity(removed.node, field).some(
+      (successor) => !successor.replaced && haveSameType(removed, successor),
+    );
+  }
+
+  #listByIdentity(removed: ValueNode, field: string): Successor[] {
+    const byIdentity = this.#byIdentity.get(field) ?? groupBy(this.#successors, ({ node }) => node.getIdentity(field));
+    this.#byIdentity.set(field, byIdentity);
+    return byIdentity.get(removed.getIdentity(field)) ?? [];
   }
 }
 

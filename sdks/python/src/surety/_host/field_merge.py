@@ -221,9 +221,11 @@ class FieldMerge:
             self._check_removal(child, child_location, outer_path, successors)
 
     def _check_carried_objects(self, known: ValueNode, location: Location, successors: Successors) -> None:
-        """The entity of `known` is gone, but the code can have changed an object in it and set that elsewhere."""
+        """The entity of `known` is gone, but the code can have set an object in it, or a copy of that, elsewhere."""
         for child, child_location in location.list_children(known):
-            if child not in self._paired_nodes and successors.contains_instance(child):
+            field = child_location.find_identity_field(child) if child.is_object else None
+            has_copy = field is not None and successors.contains_added_identity(child, child_location, field)
+            if has_copy or (child not in self._paired_nodes and successors.contains_instance(child)):
                 _refuse_fields(
                     child, child_location, "the event changes its object and moves it to another entity", None
                 )

@@ -56,15 +56,25 @@ class Successors:
 
     def may_contain_identity(self, removed: ValueNode, location: Location, field: str) -> bool:
         """Whether an object has the value of `removed` in `field`, or one of its type has none."""
-        if field not in self._by_identity:
-            self._by_identity[field] = defaultdict(list)
-            for it in self._successors:
-                self._by_identity[field][it.node.get_identity(field)].append(it)
-        equal = self._by_identity[field].get(removed.get_identity(field), [])
+        equal = self._list_by_identity(removed, field)
         anonymous = [it for it in self._unidentified if it.node.get_identity(field) is None]
         return any(_is_unrelated(it, removed) for it in equal) or any(
             have_same_type(removed, location, it.node, it.location) for it in equal + anonymous
         )
+
+    def contains_added_identity(self, removed: ValueNode, location: Location, field: str) -> bool:
+        """Whether a new object of its type, without a stored counterpart, has the value of `removed` in `field`."""
+        return any(
+            not it.replaced and have_same_type(removed, location, it.node, it.location)
+            for it in self._list_by_identity(removed, field)
+        )
+
+    def _list_by_identity(self, removed: ValueNode, field: str) -> list[Successor]:
+        if field not in self._by_identity:
+            self._by_identity[field] = defaultdict(list)
+            for it in self._successors:
+                self._by_identity[field][it.node.get_identity(field)].append(it)
+        return self._by_identity[field].get(removed.get_identity(field), [])
 
 
 def _is_unrelated(successor: Successor, removed: ValueNode) -> bool:

@@ -32,9 +32,9 @@ class RerunSimulationTest {
 
   private static long countInvoicingReruns(long firstSeed) {
     return LongStream.range(0, 100)
-            .mapToObj(index -> SimulatedCluster.runSeed(firstSeed + index))
-            .mapToLong(result -> result.counts().getOrDefault("rerun/invoicing", 0L))
-            .sum();
+        .mapToObj(index -> SimulatedCluster.runSeed(firstSeed + index))
+        .mapToLong(result -> result.counts().getOrDefault("rerun/invoicing", 0L))
+        .sum();
   }
 
   @ParameterizedTest

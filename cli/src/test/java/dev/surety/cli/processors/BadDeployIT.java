@@ -46,7 +46,9 @@ class BadDeployIT {
     cluster.waitUntil("version 2", () -> getProcessor().path("version").asInt() == 2);
     String override = "processors rerun scripted --since 2020-01-01 --override ";
     runCommand(
-        "processors rerun scripted --since 2020-01-01 --dry-run", "earlier_output", "Would apply: 0. Refused: 3");
+        "processors rerun scripted --since 2020-01-01 --dry-run",
+        "earlier_output",
+        "Would apply: 0. Refused: 3");
     runCommand(override + "earlier_output", "fulfilled", "Applied: 2. Refused: 1");
     assertThat(cluster.getCount("c")).isZero();
     runCommand("processors resume scripted", "active");

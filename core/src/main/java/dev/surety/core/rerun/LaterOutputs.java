@@ -90,7 +90,8 @@ public final class LaterOutputs {
 
   /** Returns false if the page is full before {@link #findRefusal} can be called. */
   public boolean searchFrom(long causeOffset, List<String> overrides, BooleanSupplier isPageFull) {
-    if (overrides.contains(RerunRules.LATER_OUTPUT) && overrides.contains(RerunRules.PREDATES_UPGRADE)) {
+    if (overrides.contains(RerunRules.LATER_OUTPUT)
+        && overrides.contains(RerunRules.PREDATES_UPGRADE)) {
       return true;
     }
     for (int count = 0;

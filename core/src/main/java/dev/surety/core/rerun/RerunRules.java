@@ -49,7 +49,8 @@ public final class RerunRules {
   public static final String PREDATES_UPGRADE = "predates_upgrade";
 
   /** The refusals that an operator can override, because the output may be unrelated. */
-  public static final List<String> OVERRIDABLE_REFUSALS = List.of(EARLIER_OUTPUT, LATER_OUTPUT, PREDATES_UPGRADE);
+  public static final List<String> OVERRIDABLE_REFUSALS =
+      List.of(EARLIER_OUTPUT, LATER_OUTPUT, PREDATES_UPGRADE);
 
   /** The id of every request that began before feature version 2. */
   static final long NO_REQUEST_ID = 0;

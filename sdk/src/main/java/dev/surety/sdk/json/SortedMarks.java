@@ -23,12 +23,16 @@ import com.fasterxml.jackson.databind.type.MapType;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Collections;
+import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
+import java.util.Spliterator;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
@@ -40,11 +44,27 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SortedMarks {
   private static final char MARK = '\t';
+  private static final Class<?> SYNCHRONIZED_MAP_CLASS =
+      Collections.synchronizedMap(Map.of()).getClass();
+  private static final Class<?> SYNCHRONIZED_SET_CLASS =
+      Collections.synchronizedSet(Set.of()).getClass();
 
   private SortedMarks() {}
 
+  /** Whether {@code container} keeps the elements that are added to it in an order of their own. */
   public static boolean isSorted(@Nullable Object container) {
-    return container instanceof SortedMap || container instanceof SortedSet;
+    return switch (container) {
+      case Map<?, ?> map ->
+          map instanceof SortedMap
+              || map instanceof EnumMap
+              || (map.getClass() == SYNCHRONIZED_MAP_CLASS && isSorted(map.keySet()));
+      case Set<?> set ->
+          set instanceof SortedSet
+              || set instanceof EnumSet
+              || (set.getClass() == SYNCHRONIZED_SET_CLASS
+                  && set.spliterator().hasCharacteristics(Spliterator.SORTED));
+      case null, default -> false;
+    };
   }
 
   /** A string has no unescaped tab. */

@@ -120,13 +120,21 @@ final class ValueKinds {
     return switch (value) {
       case LinkedHashMap<?, ?> map ->
           (map.getClass() == LinkedHashMap.class || map.getClass() != copy.getClass())
-              && hasAccessOrder(map);
+              && (hasAccessOrder(map) || removesEldestEntry(map.getClass()));
       case BlockingQueue<?> queue ->
           queue.remainingCapacity() < Integer.MAX_VALUE - queue.size()
               && !(copy instanceof BlockingQueue<?> other
                   && other.remainingCapacity() == queue.remainingCapacity());
       default -> false;
     };
+  }
+
+  /** Requires {@code type} to be {@link LinkedHashMap} or a subclass. */
+  private static boolean removesEldestEntry(Class<?> type) {
+    return type != LinkedHashMap.class
+        && (Arrays.stream(type.getDeclaredMethods())
+                .anyMatch(method -> method.getName().equals("removeEldestEntry"))
+            || removesEldestEntry(type.getSuperclass()));
   }
 
   /** No accessor shows it, but a clone has it too. */

@@ -24,6 +24,7 @@ import dev.surety.sdk.Json;
 import dev.surety.sdk.StateKey;
 import java.io.IOException;
 import java.sql.Timestamp;
+import java.time.DayOfWeek;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.time.Period;
@@ -32,6 +33,8 @@ import java.util.ArrayList;
 import java.util.Calendar;
 import java.util.Collections;
 import java.util.Date;
+import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -401,6 +404,45 @@ class SilentChangeTest {
     assertThat(copy.names).isInstanceOf(TreeSet.class);
     assertThat(copy.unsorted).isInstanceOf(LinkedHashMap.class);
     assertThat(copy.unsorted.get("i").sorted).isInstanceOf(TreeMap.class);
+  }
+
+  @Test
+  void keepsTheOrderOfEnumContainersAndSynchronizedViews() {
+    record Week(
+        Set<DayOfWeek> days, Map<DayOfWeek, Long> hours, Set<Long> ids, Map<String, Long> totals) {}
+    StateKey<Week> key = StateKey.of("key", Week.class);
+    var week =
+        new Week(
+            EnumSet.of(DayOfWeek.FRIDAY),
+            new EnumMap<>(Map.of(DayOfWeek.FRIDAY, 1L)),
+            Collections.synchronizedSet(new TreeSet<>(Set.of(2L))),
+            Collections.synchronizedMap(new TreeMap<>(Map.of("b", 1L))));
+
+    Week copy = key.decodeValue(key.encodeValue(week));
+    copy.days.add(DayOfWeek.MONDAY);
+    copy.hours.put(DayOfWeek.MONDAY, 1L);
+    copy.ids.add(1L);
+    copy.totals.put("a", 1L);
+
+    assertThat(copy.days).containsExactly(DayOfWeek.MONDAY, DayOfWeek.FRIDAY);
+    assertThat(copy.hours.keySet()).containsExactly(DayOfWeek.MONDAY, DayOfWeek.FRIDAY);
+    assertThat(copy.ids).containsExactly(1L, 2L);
+    assertThat(copy.totals.keySet()).containsExactly("a", "b");
+  }
+
+  static final class RecentIds extends LinkedHashMap<String, Long> {
+    private static final long serialVersionUID = 1;
+
+    @Override
+    protected boolean removeEldestEntry(Map.Entry<String, Long> eldest) {
+      return size() > 2;
+    }
+  }
+
+  @Test
+  void refusesABoundedMapUnlessItsClassIsDeclared() {
+    assertStateIsRefused(new TypeReference<Map<String, Long>>() {}, new RecentIds());
+    assertThat(StateKey.of("key", RecentIds.class).encodeValue(new RecentIds())).isNotEmpty();
   }
 
   @Test

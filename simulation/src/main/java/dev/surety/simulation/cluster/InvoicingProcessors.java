@@ -42,7 +42,8 @@ record InvoicingProcessors(int version, String provider, boolean areVersionsComp
 
   record Invoice(String order, boolean hasCoupon) {}
 
-  static List<LoadedProcessor> loadProcessors(int version, String provider, boolean areVersionsCompatible) {
+  static List<LoadedProcessor> loadProcessors(
+      int version, String provider, boolean areVersionsCompatible) {
     var code = new InvoicingProcessors(version, provider, areVersionsCompatible);
     ProcessorDefinition.Builder definition =
         ProcessorDefinition.newBuilder()

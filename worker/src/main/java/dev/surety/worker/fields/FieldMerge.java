@@ -282,10 +282,15 @@ final class FieldMerge {
     known.visitChildren(location, (child, at) -> checkRemoval(child, at, outermost, successors));
   }
 
-  /** The entity around {@code known} is gone, but the code can have set its instance elsewhere. */
+  /**
+   * The entity around {@code known} is gone, but the code can have set its instance elsewhere, or a
+   * copy with its declared identity.
+   */
   private static void checkCarriedObjects(
       ValueNode known, Location location, Successors successors) {
-    if (!successors.hasMoved(known) && successors.containsChangedInstance(known)) {
+    String identityField = known.isClassInstance() ? location.findIdentityField(known) : null;
+    if ((!successors.hasMoved(known) && successors.containsChangedInstance(known))
+        || (identityField != null && successors.containsAddedIdentity(known, identityField))) {
       refuseUnknownFields(
           known,
           location,

@@ -24,6 +24,7 @@ final class Successors {
   private final Map<Class<?>, Integer> addedCounts = new HashMap<>();
   private final Set<Content> changedContents = new HashSet<>();
   private final Map<String, Set<Identity>> identitiesByField = new HashMap<>();
+  private final Map<String, Set<Identity>> addedIdentitiesByField = new HashMap<>();
 
   /**
    * @param changedObjects those that differ from the known object at their position
@@ -86,6 +87,18 @@ final class Successors {
                     .collect(Collectors.toSet()));
     return written.contains(identities.getIdentity(known, field))
         || written.contains(new Identity(identities.getBaseClass(known), field, null));
+  }
+
+  /** Whether a new instance of its class, without a known counterpart, has its {@code field}. */
+  boolean containsAddedIdentity(ValueNode known, String field) {
+    return addedIdentitiesByField
+        .computeIfAbsent(
+            field,
+            unused ->
+                addedObjects.stream()
+                    .map(object -> identities.getIdentity(object, field))
+                    .collect(Collectors.toSet()))
+        .contains(identities.getIdentity(known, field));
   }
 
   /** Whether an object of its class was added or replaced, or has changed to its content. */

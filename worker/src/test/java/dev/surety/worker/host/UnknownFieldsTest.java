@@ -39,7 +39,6 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Code changes a state with a field that its classes lack. JSON has single quotes here. */
 class UnknownFieldsTest {
@@ -520,9 +519,6 @@ class UnknownFieldsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "An edited copy under another parent counts as a new entity",
-      withExceptions = AssertionError.class)
   void keepsOrRefusesToDropTheFieldOfAnEditedCopyThatMovesToAnotherEntity() {
     copyLineToBill(8);
 
