@@ -5,7 +5,8 @@
 With PREVIOUS_DISTRIBUTION, the first worker has the SDK of that distribution. Otherwise it stores the same JSON
 through a `str` field.
 
-Expected: the next event commits. Without the trigger, the digest has the prefix "sha256:".
+Expected: the next event commits, or fails with an error that names the upgrade step, which needs no change of the
+source. After that step, it commits. Without the trigger, the digest has the prefix "sha256:".
 """
 import os
 
@@ -47,5 +48,8 @@ with sdks_support.create_cluster() as cluster:
         sdks_support.require_precondition(not error, f"the digest is stored: {error}")
     with project.run_worker(2, PREFIX=PREFIX):
         error = cluster.process_event("project-1", "billing", "document.saved", "second")
+    if error and "SURETY_BYTES_ENCODING=utf8" in error:
+        with project.run_worker(2, PREFIX=PREFIX, SURETY_BYTES_ENCODING="utf8"):
+            sdks_support.wait_until(lambda: not cluster.get_progress("project-1", "billing")["lag"], 90)
     payloads = cluster.list_effects("project-1")
 sdks_support.finish_check(payloads == ["first", "second"], f"expected 2 charges, actual {payloads}, error={error}")

@@ -13,6 +13,7 @@ from zoneinfo import ZoneInfo
 import pytest
 from pydantic import (
     AnyUrl,
+    Base64Bytes,
     BaseModel,
     ConfigDict,
     Field,
@@ -340,6 +341,14 @@ def test_a_plain_serializer_of_any_or_of_a_model_decides_for_its_decimals():
 
 def test_an_unpaired_surrogate_in_another_field_is_ignored():
     assert decode_value(Charge, r'{"cents":1,"preview":"\ud83d"}') == Charge(cents=1)
+
+
+def test_the_environment_can_declare_the_encoding_of_bytes(monkeypatch):
+    with pytest.raises(ValueError, match="SURETY_BYTES_ENCODING=utf8"):
+        decode_value(bytes, '"YWJj"')
+    monkeypatch.setenv("SURETY_BYTES_ENCODING", "utf8")
+    assert decode_value(bytes, '"YWJj"') == b"YWJj"
+    assert decode_value(Base64Bytes, '"YWJj"') == b"abc"
 
 
 @pytest.mark.parametrize(("encoding", "expected"), [("utf8", b"YWJj"), ("base64", b"abc")])

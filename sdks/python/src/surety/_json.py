@@ -351,13 +351,16 @@ def _require_exact_times(text: bytes, value: object) -> None:
 
 def _require_unambiguous_bytes(text: bytes, value: object) -> None:
     """Java writes bytes as Base64, and pydantic as UTF-8 unless it is told otherwise."""
+    if os.environ.get("SURETY_BYTES_ENCODING") == "utf8":
+        return
     for leaf, owner in _list_leaves(value):
         if not isinstance(leaf, bytes) or (owner is not None and get_class_format(type(owner)).declares_bytes_encoding):
             continue
         if _BASE64.fullmatch(leaf) and b'"%b"' % leaf in text.replace(b"\\/", b"/"):
             raise ValueError(
-                'a bytes field holds text that can be Base64 or UTF-8. Declare val_json_bytes="utf8" in its model if '
-                "Python has written it, or the field as str. If Java has, declare it as Base64Bytes"
+                "a bytes field holds text that can be Base64 or UTF-8. If Python has written every such field, restart "
+                'with SURETY_BYTES_ENCODING=utf8. For one field, declare val_json_bytes="utf8" in its model, or the '
+                "field as str. If Java has written it, declare it as Base64Bytes"
             )
 
 

@@ -285,6 +285,7 @@ final class ValueComparison {
     if (value != null && WrittenFields.isScalar(value) && !(value instanceof String && isShared)) {
       return !ValueFields.isZero(value)
           && !writtenFields.isWritten(owner, field)
+          && !ConstantFields.isConstant(field.field())
           && !writtenFields.changesSettableProperty(ownerCopy, field);
     }
     return !isShared

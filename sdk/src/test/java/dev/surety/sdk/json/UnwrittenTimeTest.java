@@ -11,6 +11,7 @@ import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonValue;
 import dev.surety.sdk.StateKey;
+import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -168,6 +169,47 @@ class UnwrittenTimeTest {
     assertWriteIsRefused(new FlaggedQuote(), "field \"isTaxed\"", "@JsonProperty");
     assertWriteIsRefused(new RoundedQuote(), "field \"mode\"", "@JsonProperty");
     assertWriteIsRefused(new LabeledQuote(), "field \"rate\"", "@JsonProperty");
+  }
+
+  static final class ConstantQuote {
+    private final RoundingMode mode = RoundingMode.HALF_UP;
+    private final double rate = 0.19;
+    private final boolean isTaxed = true;
+    private final BigDecimal fee = new BigDecimal("0.30");
+    private final BigDecimal minimum = BigDecimal.ONE;
+    public long cents;
+
+    ConstantQuote() {}
+
+    ConstantQuote(long cents) {
+      this.cents = cents;
+    }
+  }
+
+  static final class BranchingQuote {
+    private final RoundingMode mode;
+    public long cents;
+
+    BranchingQuote() {
+      if (EPOCH_DAY.get() > 0) {
+        mode = RoundingMode.UP;
+      } else {
+        mode = RoundingMode.DOWN;
+      }
+    }
+  }
+
+  static final class ConfiguredQuote {
+    private static final RoundingMode DEFAULT_MODE = new RoundedQuote().mode;
+    private final RoundingMode mode = DEFAULT_MODE;
+    public long cents;
+  }
+
+  @Test
+  void acceptsAFinalFieldOnlyIfEachConstructorAssignsTheSameLiteral() {
+    assertReadsBackEqual(new ConstantQuote(5));
+    assertWriteIsRefused(new BranchingQuote(), "field \"mode\"", "@JsonProperty");
+    assertWriteIsRefused(new ConfiguredQuote(), "field \"mode\"", "@JsonProperty");
   }
 
   @Test
