@@ -1,7 +1,5 @@
 package dev.surety.sdk.json;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import com.fasterxml.jackson.core.io.NumberOutput;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -66,6 +64,7 @@ final class JsonCursor {
   }
 
   /** Returns null and reads nothing unless a string of ASCII without escapes follows. */
+  @SuppressWarnings("deprecation") // This constructor is right for ASCII, and the cheapest.
   @Nullable String readAsciiString() {
     byte[] input = bytes;
     int start = position + 1;
@@ -79,7 +78,7 @@ final class JsonCursor {
       }
     }
     position = end + 1;
-    return new String(input, start, end - start, ISO_8859_1);
+    return new String(input, /* hibyte= */ 0, start, end - start);
   }
 
   /** Reads a field's name and its colon. */

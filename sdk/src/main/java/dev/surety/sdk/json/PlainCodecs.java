@@ -6,8 +6,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.surety.sdk.json.PlainRecordCodec.Property;
 import java.lang.annotation.Annotation;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.MethodType;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Method;
 import java.lang.reflect.ParameterizedType;
@@ -26,8 +24,6 @@ import org.jspecify.annotations.Nullable;
  * passes what it reads to the canonical constructor.
  */
 final class PlainCodecs {
-  private static final MethodType GETTER_TYPE = MethodType.genericMethodType(1);
-
   private final ObjectMapper mapper;
   private final boolean isState;
 
@@ -97,7 +93,6 @@ final class PlainCodecs {
     }
     Set<Type> path = new HashSet<>(ancestors);
     path.add(type);
-    MethodHandles.Lookup lookup = MethodHandles.privateLookupIn(type, MethodHandles.lookup());
     var properties = new Property[components.length];
     for (int index = 0; index < properties.length; index++) {
       PlainCodec codec = createCodec(components[index].getGenericType(), path);
@@ -119,20 +114,12 @@ final class PlainCodecs {
               prefix.copyWrittenBytes(),
               annotation != null
                   && (annotation.required() || annotation.isRequired() == OptBoolean.TRUE),
-              codec,
-              lookup.unreflect(accessor).asType(GETTER_TYPE),
-              lookup
-                  .unreflectGetter(type.getDeclaredField(accessor.getName()))
-                  .asType(GETTER_TYPE));
+              codec);
     }
-    return new PlainRecordCodec(
-        lookup
-            .unreflectConstructor(constructor)
-            .asFixedArity()
-            .asType(MethodType.genericMethodType(properties.length))
-            .asSpreader(Object[].class, properties.length),
-        properties,
-        isState ? null : new PlainTreeCodec(mapper));
+    RecordAccess access = RecordAccess.find(type);
+    return access == null
+        ? null
+        : new PlainRecordCodec(access, properties, isState ? null : new PlainTreeCodec(mapper));
   }
 
   private static boolean hasDefaultBinding(

@@ -1,6 +1,5 @@
 package dev.surety.sdk.json;
 
-import java.lang.invoke.MethodHandle;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -15,17 +14,9 @@ final class PlainRecordCodec extends PlainCodec {
    * @param prefix the JSON between the previous value and this one
    */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
-  record Property(
-      String name,
-      byte[] prefix,
-      boolean isRequired,
-      PlainCodec codec,
-      MethodHandle accessor,
-      MethodHandle fieldGetter) {}
+  record Property(String name, byte[] prefix, boolean isRequired, PlainCodec codec) {}
 
-  /** Throws for a null argument of a primitive type. */
-  private final MethodHandle constructor;
-
+  private final RecordAccess access;
   private final Property[] properties;
   private final @Nullable PlainCodec unknownFieldCodec;
   private final Map<String, Integer> indexesByName = new HashMap<>();
@@ -37,8 +28,8 @@ final class PlainRecordCodec extends PlainCodec {
    * @param unknownFieldCodec null for a state
    */
   PlainRecordCodec(
-      MethodHandle constructor, Property[] properties, @Nullable PlainCodec unknownFieldCodec) {
-    this.constructor = constructor;
+      RecordAccess access, Property[] properties, @Nullable PlainCodec unknownFieldCodec) {
+    this.access = access;
     this.properties = properties;
     this.unknownFieldCodec = unknownFieldCodec;
     for (int index = 0; index < properties.length; index++) {
@@ -49,15 +40,14 @@ final class PlainRecordCodec extends PlainCodec {
 
   @Override
   Object writeValue(Object value, JsonCursor output) throws Throwable {
-    @Nullable Object[] arguments = new Object[properties.length];
+    @Nullable Object[] arguments = access.callAccessors(value);
     for (int index = 0; index < arguments.length; index++) {
       Property property = properties[index];
       output.writeBytes(property.prefix);
-      arguments[index] =
-          property.codec.writeNullable((Object) property.accessor.invokeExact(value), output);
+      arguments[index] = property.codec.writeNullable(arguments[index], output);
     }
     output.writeByte('}');
-    return unknownFieldCodec == null ? (Object) constructor.invokeExact(arguments) : value;
+    return unknownFieldCodec == null ? access.construct(arguments) : value;
   }
 
   @Override
@@ -72,15 +62,18 @@ final class PlainRecordCodec extends PlainCodec {
       readAnyFields(input, unknownFieldCodec, arguments);
     }
     input.expectByte('}');
-    return (Object) constructor.invokeExact(arguments);
+    return access.construct(arguments);
   }
 
   @Override
   boolean areEqual(Object value, Object copy) throws Throwable {
-    for (Property property : properties) {
-      if (!property.codec.areNullablesEqual(
-          (Object) property.fieldGetter.invokeExact(value),
-          (Object) property.fieldGetter.invokeExact(copy))) {
+    if (access.haveIdenticalFields(value, copy)) {
+      return true;
+    }
+    @Nullable Object[] fields = access.readFields(value);
+    @Nullable Object[] copiedFields = access.readFields(copy);
+    for (int index = 0; index < fields.length; index++) {
+      if (!properties[index].codec.areNullablesEqual(fields[index], copiedFields[index])) {
         return false;
       }
     }
