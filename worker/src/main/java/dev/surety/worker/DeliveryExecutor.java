@@ -8,7 +8,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.Stream;
@@ -43,6 +45,13 @@ final class DeliveryExecutor {
   private final EventTimeouts timeouts;
   private final CarrierMonitor carrierMonitor;
   private final List<ResultSink> unflushedSinks = new ArrayList<>();
+
+  /**
+   * Filled under the monitor, and run after its release. A woken thread often takes the core of its
+   * waker, and every other thread would then block on the monitor.
+   */
+  private final Queue<Runnable> wakeUps = new ConcurrentLinkedQueue<>();
+
   private int unflushedCount;
   private boolean draining;
   private boolean closed;
@@ -83,11 +92,18 @@ final class DeliveryExecutor {
     carrierMonitor.start();
   }
 
-  synchronized void submitDeliveries(List<Delivery> deliveries, ResultSink sink) {
+  void submitDeliveries(List<Delivery> deliveries, ResultSink sink) {
     try {
-      for (Delivery delivery : deliveries) {
-        admission.submitTask(new DeliveryTask(delivery, sink, nowMs), nowMs);
+      var tasks = new DeliveryTask[deliveries.size()];
+      for (int index = 0; index < tasks.length; index++) {
+        tasks[index] = new DeliveryTask(deliveries.get(index), sink, nowMs);
       }
+      synchronized (this) {
+        for (DeliveryTask task : tasks) {
+          admission.submitTask(task, nowMs);
+        }
+      }
+      runWakeUps();
     } catch (OutOfMemoryError e) {
       // A task that is added in part would block its host indefinitely.
       onFatalError.accept("Out of memory while queueing a delivery");
@@ -95,7 +111,15 @@ final class DeliveryExecutor {
   }
 
   /** Call every {@link #TICK_MS}. Returns the executor's time. */
-  synchronized long runTick() {
+  long runTick() {
+    try {
+      return advanceTime();
+    } finally {
+      runWakeUps();
+    }
+  }
+
+  private synchronized long advanceTime() {
     long tickMs = nowMs + TICK_MS;
     nowMs = tickMs;
     timeouts.runTick(pools.values(), tickMs);
@@ -144,7 +168,8 @@ final class DeliveryExecutor {
         runner.getProcessor(processorId).maxConcurrency(),
         outputMemory.new Share(),
         classLoader,
-        this::runThread);
+        this::runThread,
+        wakeUps);
   }
 
   private void declineWaitingTasks() {
@@ -198,6 +223,7 @@ final class DeliveryExecutor {
   /** A method of its own, so that an idle thread's stack does not retain the task. */
   private void runNextTask(ProcessorThread thread) {
     DeliveryTask task = exchangeTask(thread);
+    runWakeUps();
     if (task != null) {
       taskRunner.runTask(thread, task);
     }
@@ -236,8 +262,16 @@ final class DeliveryExecutor {
   }
 
   private void flushResults() {
-    unflushedSinks.forEach(ResultSink::flushResults);
+    for (ResultSink sink : unflushedSinks) {
+      wakeUps.add(sink::flushResults);
+    }
     unflushedSinks.clear();
     unflushedCount = 0;
+  }
+
+  private void runWakeUps() {
+    for (Runnable wakeUp; (wakeUp = wakeUps.poll()) != null; ) {
+      wakeUp.run();
+    }
   }
 }

@@ -39,7 +39,7 @@ final class DeliveryMemory {
   boolean tryReserve(DeliveryTask task) {
     Delivery delivery = task.delivery;
     task.heapBytes =
-        delivery.getSerializedSize()
+        task.serializedBytes
             + (delivery.getStateIncluded()
                 ? (long) delivery.getStateCount() * StateCache.ENTRY_OVERHEAD_BYTES
                 : cache.getHeapBytes(task.host));

@@ -14,6 +14,9 @@ final class DeliveryTask {
   final ResultSink sink;
   final HostId host;
 
+  /** Computed outside the executor's monitor. */
+  final int serializedBytes;
+
   /** Later deliveries for the same host, which a node sends only after it gave up on this one. */
   @Nullable List<DeliveryTask> successors;
 
@@ -34,10 +37,11 @@ final class DeliveryTask {
     this.sink = sink;
     this.receivedMs = receivedMs;
     host = HostId.of(delivery);
+    serializedBytes = delivery.getSerializedSize();
   }
 
   boolean isLarge() {
-    return delivery.getSerializedSize() >= DeliveryMemory.MIN_LIMITED_BYTES;
+    return serializedBytes >= DeliveryMemory.MIN_LIMITED_BYTES;
   }
 
   boolean isIsolated() {

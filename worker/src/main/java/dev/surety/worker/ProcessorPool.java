@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -42,6 +43,7 @@ final class ProcessorPool {
   private final OutputMemory.Share outputs;
   private final ClassLoader classLoader;
   private final Consumer<ProcessorThread> threadBody;
+  private final Queue<Runnable> wakeUps;
   private int runningCount;
 
   /** Whether a thread has been woken and has not yet looked at the queue. */
@@ -54,7 +56,9 @@ final class ProcessorPool {
       int maxConcurrency,
       OutputMemory.Share outputs,
       ClassLoader classLoader,
-      Consumer<ProcessorThread> threadBody) {
+      Consumer<ProcessorThread> threadBody,
+      Queue<Runnable> wakeUps) {
+    this.wakeUps = wakeUps;
     this.maxConcurrency = maxConcurrency;
     this.outputs = outputs;
     this.classLoader = classLoader;
@@ -165,7 +169,8 @@ final class ProcessorPool {
       threads.add(next);
       next.thread.start();
     } else {
-      next.wake();
+      next.idle = false;
+      wakeUps.add(next::unpark);
     }
     hasWakingThread = true;
   }

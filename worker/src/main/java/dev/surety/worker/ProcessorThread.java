@@ -64,13 +64,12 @@ final class ProcessorThread {
     }
   }
 
-  void wake() {
-    idle = false;
+  void unpark() {
     LockSupport.unpark(thread);
   }
 
   void retire() {
     retired = true;
-    LockSupport.unpark(thread);
+    unpark();
   }
 }

@@ -1,7 +1,6 @@
 package dev.surety.worker;
 
-import io.netty.buffer.ByteBufAllocator;
-import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.handler.ssl.OpenSsl;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -14,18 +13,6 @@ import javax.net.ssl.SSLException;
 
 /** TLS by BoringSSL. The JDK's ciphers are slow until the optimizing compiler has reached them. */
 final class TlsContext {
-  /** The default allocator zeroes an arena of 4 MiB for each new thread, up to two for a core. */
-  private final ByteBufAllocator allocator =
-      new PooledByteBufAllocator(
-          /* preferDirect= */ true,
-          /* nHeapArena= */ 0,
-          /* nDirectArena= */ 1,
-          /* pageSize= */ 8192,
-          /* maxOrder= */ 9,
-          /* smallCacheSize= */ 0,
-          /* normalCacheSize= */ 0,
-          /* useCacheForAllThreads= */ false);
-
   private final List<X509Certificate> trusted;
   private volatile SslContext context;
 
@@ -54,7 +41,8 @@ final class TlsContext {
   TlsStreams startSession(Socket socket, String host) throws IOException {
     String name = host.startsWith("[") ? host.substring(1, host.length() - 1) : host;
     try {
-      return new TlsStreams(context.newEngine(allocator, name, socket.getPort()), socket);
+      return new TlsStreams(
+          context.newEngine(UnpooledByteBufAllocator.DEFAULT, name, socket.getPort()), socket);
     } catch (SSLException e) {
       // BoringSSL offers no signature algorithm for a P-521 key. The next connection uses the JDK.
       if (String.valueOf(e.getMessage()).contains("_ALERT_")) {

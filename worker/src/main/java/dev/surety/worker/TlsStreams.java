@@ -12,17 +12,28 @@ import javax.net.ssl.SSLEngineResult.HandshakeStatus;
 import javax.net.ssl.SSLEngineResult.Status;
 import javax.net.ssl.SSLException;
 
-/** Blocking streams over an engine and a socket. One thread may read while another writes. */
+/**
+ * Blocking streams over an engine and a socket. One thread may read while another writes. The
+ * engine gets direct buffers, because it would allocate one for each record in a heap buffer.
+ */
 final class TlsStreams {
   /** Holds several records, so that one system call transfers them all. */
   private static final int BUFFER_BYTES = 128 << 10;
 
+  private static final int MAX_PLAINTEXT_BYTES = 16 << 10;
+
+  /** Holds the largest record with its overhead. */
+  private static final int RECORD_BYTES = 2 * MAX_PLAINTEXT_BYTES;
+
   private final SSLEngine engine;
   private final InputStream socketInput;
   private final OutputStream socketOutput;
-  private final ByteBuffer received = ByteBuffer.allocate(BUFFER_BYTES).flip();
-  private final ByteBuffer decrypted = ByteBuffer.allocate(BUFFER_BYTES).flip();
-  private final ByteBuffer encrypted = ByteBuffer.allocate(BUFFER_BYTES);
+  private final byte[] socketReadBuffer = new byte[BUFFER_BYTES];
+  private final ByteBuffer received = ByteBuffer.allocateDirect(BUFFER_BYTES).flip();
+  private final ByteBuffer decrypted = ByteBuffer.allocateDirect(RECORD_BYTES).flip();
+  private final ByteBuffer plaintext = ByteBuffer.allocateDirect(MAX_PLAINTEXT_BYTES);
+  private final ByteBuffer encrypted = ByteBuffer.allocateDirect(RECORD_BYTES);
+  private final ByteBuffer unsent = ByteBuffer.allocate(BUFFER_BYTES);
 
   final InputStream input =
       new InputStream() {
@@ -51,7 +62,7 @@ final class TlsStreams {
 
         @Override
         public void write(byte[] bytes, int offset, int length) throws IOException {
-          writeRecords(ByteBuffer.wrap(bytes, offset, length));
+          writeRecords(bytes, offset, length);
         }
       };
 
@@ -63,7 +74,7 @@ final class TlsStreams {
     engine.beginHandshake();
     while (engine.getHandshakeStatus() != HandshakeStatus.NOT_HANDSHAKING) {
       switch (engine.getHandshakeStatus()) {
-        case NEED_WRAP -> writeRecords(ByteBuffer.allocate(0));
+        case NEED_WRAP -> writeRecords(new byte[0], 0, 0);
         case NEED_TASK -> engine.getDelegatedTask().run();
         default -> {
           if (!readRecord()) {
@@ -91,20 +102,25 @@ final class TlsStreams {
       return result.getStatus() == Status.OK;
     }
     received.compact();
-    int count = socketInput.read(received.array(), received.position(), received.remaining());
-    received.position(received.position() + Math.max(0, count)).flip();
+    int count = socketInput.read(socketReadBuffer, 0, received.remaining());
+    received.put(socketReadBuffer, 0, Math.max(0, count)).flip();
     return count > 0;
   }
 
-  private void writeRecords(ByteBuffer plaintext) throws IOException {
+  private void writeRecords(byte[] bytes, int offset, int length) throws IOException {
+    int position = offset;
+    int end = offset + length;
     do {
-      if (engine.wrap(plaintext, encrypted).getStatus() == Status.CLOSED) {
+      plaintext.clear().put(bytes, position, Math.min(end - position, MAX_PLAINTEXT_BYTES)).flip();
+      if (engine.wrap(plaintext, encrypted.clear()).getStatus() == Status.CLOSED) {
         throw new SSLException("The TLS session is closed");
       }
-      if (!plaintext.hasRemaining() || encrypted.remaining() < BUFFER_BYTES / 4) {
-        socketOutput.write(encrypted.array(), 0, encrypted.position());
-        encrypted.clear();
+      position += plaintext.position();
+      unsent.put(encrypted.flip());
+      if (position == end || unsent.remaining() < RECORD_BYTES) {
+        socketOutput.write(unsent.array(), 0, unsent.position());
+        unsent.clear();
       }
-    } while (plaintext.hasRemaining());
+    } while (position < end);
   }
 }

@@ -16,7 +16,7 @@ import javax.net.ssl.SSLContext;
 final class TrainingCredentials implements AutoCloseable {
   private static final String PASSWORD = "training";
   private static final String KEYTOOL_OPTIONS =
-      "-genkeypair -alias node -keyalg EC -groupname secp256r1 -dname CN=training -ext san=ip:127.0.0.1 -storepass ";
+      "-genkeypair -keyalg EC -groupname secp256r1 -storepass " + PASSWORD;
 
   private final Path directory = Files.createTempDirectory("surety-training");
   private final Path keyFile = directory.resolve("key.p12");
@@ -27,22 +27,22 @@ final class TrainingCredentials implements AutoCloseable {
     Files.writeString(tokenFile, "none");
   }
 
-  /** Creates a key, writes its certificate to {@link #caFile}, and listens on loopback. */
+  /**
+   * Creates a key, writes the certificate of its issuer to {@link #caFile}, and listens on
+   * loopback.
+   */
   ServerSocket openServerSocket()
       throws IOException, GeneralSecurityException, InterruptedException {
-    var keytool = new ProcessBuilder(System.getProperty("java.home") + "/bin/keytool").inheritIO();
-    keytool.command().addAll(List.of((KEYTOOL_OPTIONS + PASSWORD).split(" ", -1)));
-    keytool.command().addAll(List.of("-keystore", keyFile.toString()));
-    int status = keytool.start().waitFor();
-    if (status != 0) {
-      throw new IOException("keytool: expected exit status 0, actual " + status);
-    }
+    createKey("-alias issuer -dname CN=issuer -ext bc:c");
+    createKey(
+        "-alias node -signer issuer -dname CN=training -ext san=ip:127.0.0.1 -ext eku=serverAuth");
     KeyStore keys = KeyStore.getInstance(keyFile.toFile(), PASSWORD.toCharArray());
     Files.writeString(
         caFile,
         "-----BEGIN CERTIFICATE-----\n"
-            + Base64.getMimeEncoder().encodeToString(keys.getCertificate("node").getEncoded())
+            + Base64.getMimeEncoder().encodeToString(keys.getCertificate("issuer").getEncoded())
             + "\n-----END CERTIFICATE-----\n");
+    keys.deleteEntry("issuer");
     var keyManagers = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
     keyManagers.init(keys, PASSWORD.toCharArray());
     SSLContext context = SSLContext.getInstance("TLS");
@@ -50,6 +50,16 @@ final class TrainingCredentials implements AutoCloseable {
     return context
         .getServerSocketFactory()
         .createServerSocket(0, 1, InetAddress.getByAddress(new byte[] {127, 0, 0, 1}));
+  }
+
+  private void createKey(String options) throws IOException, InterruptedException {
+    var keytool = new ProcessBuilder(System.getProperty("java.home") + "/bin/keytool").inheritIO();
+    keytool.command().addAll(List.of((KEYTOOL_OPTIONS + " " + options).split(" ", -1)));
+    keytool.command().addAll(List.of("-keystore", keyFile.toString()));
+    int status = keytool.start().waitFor();
+    if (status != 0) {
+      throw new IOException("keytool: expected exit status 0, actual " + status);
+    }
   }
 
   @Override

@@ -99,6 +99,7 @@ public final class TrainingRun {
     WarmUp.startTls(options);
     CompletableFuture<Void> warmUp = WarmUp.start();
     ClassScanner.findCandidates(jars);
+    var unused = ClassScanner.computeBuildId(jars);
     return WorkerMain.startWorker(
         options,
         ProcessorFinder.loadProcessors(

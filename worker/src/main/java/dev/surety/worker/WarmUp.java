@@ -32,6 +32,7 @@ final class WarmUp {
     if (options.nodeUrls().stream().anyMatch(Credentials::usesTls)) {
       Thread.ofPlatform().name("surety-warm-up").daemon().start(() -> TlsContext.loadLibrary());
       Thread.ofPlatform().name("surety-warm-up").daemon().start(WarmUp::initializeCurve);
+      Thread.ofPlatform().name("surety-warm-up").daemon().start(WarmUp::loadPublicAuthorities);
     }
   }
 
@@ -43,6 +44,15 @@ final class WarmUp {
       var unused = generator.generateKeyPair();
     } catch (GeneralSecurityException e) {
       Log.logWarning("Cannot initialize the curve secp256r1: " + e);
+    }
+  }
+
+  /** The JDK parses its own trust store for the first check of a host name, whatever is trusted. */
+  private static void loadPublicAuthorities() {
+    try {
+      Class.forName("sun.security.util.AnchorCertificates");
+    } catch (ClassNotFoundException e) {
+      // Another JDK has no such step.
     }
   }
 
