@@ -55,6 +55,8 @@ on the monotonic clock. A reading is a range as wide as its round trip, intersec
 If a node restarts with a wrong clock while another is down, two clocks disagree and only one has a history. That is indistinguishable from the
 suspended machine above, so both bounds stay. Refusing appends then would make a wrong clock an outage. The cost is in docs/guarantees.md.
 
+A minority whose nodes have all rebooted has no confirmed time at all, and [waits for a majority](bugs/rebooted-minority-of-wrong-clocks.md).
+
 ## Checks
 
 - The simulation runs `ClusterClock` over its lossy network. In half of the seeds one clock steps by up to 10 days, and in the others two or three step by up to 45 s.

@@ -53,6 +53,19 @@ public final class RecoveryHistory {
     return recovery.getSurvivorDiskIdsCount() > 0;
   }
 
+  /** Whether the last recovery was forced, and at most half of the members hold a replica since. */
+  public static boolean hasAbandonedMajority(ClusterMetadata metadata) {
+    if (metadata.getRecoveriesCount() == 0 || !isForced(metadata.getRecoveriesList().getLast())) {
+      return false;
+    }
+    long holderCount =
+        Groups.listGroups(metadata).stream()
+            .flatMap(group -> Groups.getPlacement(metadata, group).getReplicaIdsList().stream())
+            .distinct()
+            .count();
+    return 2 * holderCount <= metadata.getMembersCount();
+  }
+
   /**
    * Whether the node got a replica by a move that a restore in {@code next} has forgotten. The
    * group did not wait for that replica, and has used its terms and indexes again.

@@ -18,7 +18,9 @@ import org.jspecify.annotations.Nullable;
  * of three nodes is down and another is wrong. Each node therefore also keeps a holdover clock: the
  * last confirmed time, continued on its monotonic clock. A majority of those narrows the range, but
  * never leaves it, so corrected wall clocks take effect. Without a majority of the members, no wall
- * clock counts, and the range spans all holdover clocks. See journal/confirmed-time.md.
+ * clock counts, and the range spans all holdover clocks. A holdover clock that began as a wall
+ * clock, as after a reboot, is provisional, and such clocks alone give no estimate. See
+ * journal/confirmed-time.md.
  */
 public final class ClusterClock implements Clock {
   /** How long a peer's reading counts. */
@@ -41,7 +43,8 @@ public final class ClusterClock implements Clock {
       OffsetRange wall,
       OffsetRange holdover,
       boolean starting,
-      boolean holdoverConfirmed) {}
+      boolean holdoverConfirmed,
+      boolean provisional) {}
 
   /** {@code matchesLocal} is whether the local wall clock is itself the confirmed time. */
   private record Estimate(OffsetRange offsets, boolean matchesLocal) {}
@@ -53,6 +56,8 @@ public final class ClusterClock implements Clock {
   private long startupDeadlineMs = Long.MAX_VALUE;
   private boolean continuesHoldover;
   private boolean holdoverConfirmed;
+  private boolean provisional = true;
+  private boolean majorityAbandoned;
   private boolean soleVoter;
   private int memberCount;
   private volatile @Nullable Estimate estimate;
@@ -127,6 +132,7 @@ public final class ClusterClock implements Clock {
   public synchronized void continueHoldover(long holdoverMs) {
     holdoverOffsetMs = holdoverMs - toMillis(local.getMonotonicNs());
     continuesHoldover = true;
+    provisional = false;
   }
 
   /** Takes the size of the cluster, which includes the nodes that are down. 0 if it is unknown. */
@@ -134,12 +140,17 @@ public final class ClusterClock implements Clock {
     memberCount = count;
   }
 
+  /** Takes whether a forced recovery has given up most members, whose clocks cannot be awaited. */
+  public synchronized void setMajorityAbandoned(boolean isAbandoned) {
+    majorityAbandoned = isAbandoned;
+  }
+
   /** Returns the reply to a peer's request. */
   public synchronized ClockReading readLocalClocks() {
     ClockReading.Builder reading = ClockReading.newBuilder().setWallMs(local.getWallMs());
     if (isConfirmed()) {
       reading.setHoldoverMs(toMillis(local.getMonotonicNs()) + holdoverOffsetMs);
-      reading.setHoldoverConfirmed(holdoverConfirmed);
+      reading.setHoldoverConfirmed(holdoverConfirmed).setHoldoverProvisional(provisional);
     }
     return reading.build();
   }
@@ -174,6 +185,13 @@ public final class ClusterClock implements Clock {
     int clockCount = peerSamples.size() + 1;
     int majorityCount = Math.max(clockCount, memberCount) / 2 + 1;
     boolean hasMajority = clockCount >= majorityCount;
+    if (!hasMajority
+        && !soleVoter
+        && !majorityAbandoned
+        && provisional
+        && peerSamples.values().stream().allMatch(Sample::provisional)) {
+      return; // Each of these clocks may be of the wrong minority.
+    }
     int voteCount = Math.min(clockCount, majorityCount);
     OffsetRange holdover =
         combineSamples(
@@ -193,6 +211,7 @@ public final class ClusterClock implements Clock {
         offsets.getWidthMs() <= OUTLIER_THRESHOLD_MS && (hasMajority || soleVoter || isConfirmed());
     if (isDecided || !awaitsFurtherPeer) {
       holdoverConfirmed |= isDecided && (hasMajority || soleVoter);
+      provisional &= offsets.getWidthMs() > OUTLIER_THRESHOLD_MS;
       publishEstimate(offsets, own.wall().addMargin(RESOLUTION_MS).contains(offsets));
     }
   }
@@ -237,10 +256,12 @@ public final class ClusterClock implements Clock {
     long receivedMs = toMillis(local.getMonotonicNs());
     var wall = new OffsetRange(reading.getWallMs() - receivedMs, reading.getWallMs() - sentMs);
     boolean starting = !reading.hasHoldoverMs();
+    boolean isProvisional = starting || reading.getHoldoverProvisional();
     OffsetRange holdover =
         starting ? wall : wall.addOffset(reading.getHoldoverMs() - reading.getWallMs());
     if (previous == null) {
-      return new Sample(sentMs, wall, holdover, starting, reading.getHoldoverConfirmed());
+      return new Sample(
+          sentMs, wall, holdover, starting, reading.getHoldoverConfirmed(), isProvisional);
     }
     long driftMs = Math.ceilDiv(receivedMs - previous.sentMs(), DRIFT_PERIOD_MS);
     return new Sample(
@@ -248,7 +269,8 @@ public final class ClusterClock implements Clock {
         narrowRange(wall, previous.wall().addMargin(driftMs)),
         narrowRange(holdover, previous.holdover().addMargin(driftMs)),
         starting,
-        reading.getHoldoverConfirmed());
+        reading.getHoldoverConfirmed(),
+        isProvisional);
   }
 
   private static OffsetRange narrowRange(OffsetRange measured, OffsetRange expected) {

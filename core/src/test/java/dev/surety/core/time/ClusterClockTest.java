@@ -206,6 +206,53 @@ class ClusterClockTest {
 
   @ParameterizedTest
   @ValueSource(longs = {-DAY_MS, DAY_MS})
+  void takesNoTimeFromTwoWrongNodesOfFiveThatRebootInTurnWhileTheOthersAreDown(long offsetMs) {
+    List<Node> otherNodes = rebootTwoNodesOfFiveInTurn(offsetMs);
+
+    assertThat(second.clock.isConfirmed()).isFalse();
+    runningNodes.remove(second);
+    assertOffsets(Math.min(0, offsetMs), Math.max(0, offsetMs));
+    runningNodes.add(second);
+    runningNodes.addAll(otherNodes);
+    exchangeReadings(400);
+    assertOffsets(0, 0);
+  }
+
+  @Test
+  void keepsTheTimeOfTwoRightNodesOfFiveThatRebootInTurnWhileTheOthersAreDown() {
+    rebootTwoNodesOfFiveInTurn(0);
+
+    assertOffsets(0, 0);
+  }
+
+  @Test
+  void takesTheWallClocksOfARebootedMinorityOnlyAfterAForcedRecovery() {
+    runningNodes.removeAll(List.of(third, new Node("d"), new Node("e")));
+    exchangeReadings(2 * ClusterClock.STARTUP_TIMEOUT_MS);
+    assertThat(runningNodes).noneMatch(node -> node.clock.isConfirmed());
+
+    runningNodes.forEach(node -> node.clock.setMajorityAbandoned(true));
+    exchangeReadings(400);
+
+    assertOffsets(0, 0);
+  }
+
+  /** Returns the three nodes that are down. */
+  private List<Node> rebootTwoNodesOfFiveInTurn(long offsetMs) {
+    List<Node> otherNodes = List.of(third, new Node("d"), new Node("e"));
+    exchangeReadings(400);
+    runningNodes.removeAll(otherNodes);
+    exchangeReadings(2 * ClusterClock.MAX_SAMPLE_AGE_MS);
+    for (Node node : runningNodes) {
+      node.wallOffsetMs = offsetMs;
+      node.clock = new ClusterClock(node);
+      exchangeReadings(2 * ClusterClock.STARTUP_TIMEOUT_MS);
+    }
+    return otherNodes;
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-DAY_MS, DAY_MS})
   void ignoresOneWrongNodeOfFourThatRebootsWithAnotherDown(long offsetMs) {
     rebootWrongNodesOfFourWithOneDown(List.of(first), offsetMs);
 

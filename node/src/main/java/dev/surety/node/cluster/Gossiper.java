@@ -79,6 +79,7 @@ public final class Gossiper {
       NodeStatus status, Consumer<Map<String, CompletableFuture<byte[]>>> onSent) {
     view.recordStatus(status);
     clock.setMemberCount(Math.max(copy.get().getMembersCount(), countListedMembers()));
+    clock.setMajorityAbandoned(RecoveryHistory.hasAbandonedMajority(copy.get()));
     clock.updateEstimate(isSoleVoter());
     boolean acceptsDeltas = !needsWholeMetadata.getAndSet(false);
     byte[] request =

@@ -293,7 +293,7 @@ public final class NodeHealth implements StatusService {
       return "The cluster has not raised its feature version yet";
     }
     if (!clock.isConfirmed()) {
-      return "No other node has confirmed the time yet";
+      return "No other node has confirmed the time yet. After a reboot, that can take a majority of the members: start them, or remove those that are gone";
     }
     for (int partition = 0; partition < metadata.getPartitionsCount(); partition++) {
       if (!hasServingLeader(partition)) {

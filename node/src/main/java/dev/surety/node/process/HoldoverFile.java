@@ -63,7 +63,9 @@ public final class HoldoverFile implements AutoCloseable {
   private void storeOffset() {
     ClockReading reading = clock.readLocalClocks();
     long offsetMs = reading.getHoldoverMs() - readKernelMs();
-    if (!reading.hasHoldoverMs() || Math.abs(offsetMs - storedOffsetMs) <= MAX_STORED_ERROR_MS) {
+    if (!reading.hasHoldoverMs()
+        || reading.getHoldoverProvisional()
+        || Math.abs(offsetMs - storedOffsetMs) <= MAX_STORED_ERROR_MS) {
       return;
     }
     try {
