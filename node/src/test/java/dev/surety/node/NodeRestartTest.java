@@ -20,7 +20,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nodes that come back with their own, an empty, a corrupt or a foreign disk. */
 class NodeRestartTest {
@@ -287,9 +286,6 @@ class NodeRestartTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The node has the inputs of a first start, and creates a second cluster",
-      withExceptions = AssertionError.class)
   void emptiedFirstNodeWithoutItsWitnessDirectoryCreatesNoSecondCluster() throws IOException {
     assertThat(restartEmptiedFirstNode(true)).contains("waits for the nodes [b, c]");
   }

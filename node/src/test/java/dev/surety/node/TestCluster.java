@@ -99,6 +99,7 @@ final class TestCluster implements AutoCloseable {
     List<String> arguments = new ArrayList<>(List.of(extraArguments));
     arguments.add("--id=" + id);
     arguments.add("--witness-directory=" + Files.createDirectories(getWitnessDirectory()));
+    arguments.add("--member-directory=" + getWitnessDirectory().resolveSibling("members"));
     arguments.add("--data=" + getDataDirectory(id));
     if (!keepsApiPorts || !apiPorts.containsKey(id)) {
       apiPorts.put(id, TestPorts.findFreePort());

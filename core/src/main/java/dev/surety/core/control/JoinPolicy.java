@@ -113,7 +113,7 @@ record JoinPolicy(ControllerOptions options) {
             new DelayJoin(
                 ("This node has no data, and waits for the nodes %s, which were in a cluster with node '%s'."
                         + " If that cluster is lost for good, start with --restore-from, or delete the"
-                        + " file surety-members-* in each --witness-directory and restart")
+                        + " files surety-members-* in each --witness-directory and --member-directory, and restart")
                     .formatted(status.getUnlistedMemberIdsList(), id)));
       }
       command.addMembers(status.getMember());

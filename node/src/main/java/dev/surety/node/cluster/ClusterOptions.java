@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param survivorIds the nodes of a forced recovery; empty in a normal start
  * @param replaceAfter how long a member is unreachable before its replicas are rebuilt elsewhere
  * @param restoreSource the archive from which a new cluster is created; null for an empty one
- * @param memberFile see {@link MemberFile}
+ * @param memberFiles see {@link MemberFile}
  */
 public record ClusterOptions(
     Member member,
@@ -36,7 +36,7 @@ public record ClusterOptions(
     List<String> survivorIds,
     Duration replaceAfter,
     @Nullable RestoreSource restoreSource,
-    Path memberFile) {
+    List<Path> memberFiles) {
   public ClusterOptions {
     member = member.toBuilder().setFeatureVersion(FeatureVersions.LATEST).build();
   }

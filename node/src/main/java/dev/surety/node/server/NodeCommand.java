@@ -176,6 +176,13 @@ public final class NodeCommand implements Callable<Integer> {
       description = "A memory file system that outlives the process. Default: ${DEFAULT-VALUE}.")
   private Path witnessDirectory = Path.of("/dev/shm");
 
+  @Option(
+      names = "--member-directory",
+      paramLabel = "DIR",
+      description =
+          "Records the members that --peers omits. It must outlive a reboot and the disk of --data. Default: ~/.local/state/surety.")
+  private Path memberDirectory = MemberFile.getDefaultDirectory();
+
   @Mixin private RestoreOptions restore;
 
   @Mixin private TransportOptions transport;
@@ -241,7 +248,9 @@ public final class NodeCommand implements Callable<Integer> {
             Duration.ofMillis(
                 parseOption("--replace-after", () -> Units.parseDurationMs(replaceAfter))),
             parseRestoreSource(),
-            MemberFile.getPath(witnessDirectory, id, dataDirectory));
+            List.of(
+                MemberFile.getPath(witnessDirectory, id, dataDirectory),
+                MemberFile.getPath(memberDirectory, id, dataDirectory)));
     return new NodeOptions(
         dataDirectory,
         cluster,
