@@ -1,22 +1,26 @@
 # A deploy that a restore has lost
 
-**Status: open.** `repro/recovery__processor_of_lost_deploy_skips_new_events.py` fails. The options below were judged by reading the code. None was implemented, because the one that is safe could not be built and tested in the time left.
-
 **Problem.** The restored metadata lacks a `LATEST` processor that was first deployed after the backup. Its worker registers it as new, so it starts after every event that the restored cluster has acknowledged meanwhile. Those events get no run and no record.
 
 The cluster cannot tell this processor from one that really is new. Starting a new one at the recovery is wrong too: it would charge events that its predecessor has charged. The missing fact is which deploys the lost history had, and only the operator has it in every case.
 
-## The design to build
+## Design
 
-1. A recovery that loses history sets a flag in `ClusterConfiguration`, from feature version 4 on.
-2. Each partition starts a generation at that configuration. `HeadUpdater` then stores each stream's next offset at the recovery, as it does for an absence. A second recovery with the flag still set keeps the first offset. `TrimRules` keeps the records from there while the flag is set.
-3. While the flag is set, `ProcessorRules` does not register an unknown `LATEST` processor, and `RegistrationPolicy` does not propose it. Its worker stays connected, with a standby reason that names the remedy. Its other processors run, and appends continue.
-4. One operator command names the processors that the lost history had. Each is registered with the offsets of step 2 as its start, and with a backfill, as for `EARLIEST`. They can be named before their workers return.
-5. The same command declares that the list is complete, which clears the flag once those processors are registered. `cluster status` shows the flag, and "After history was lost" gets the step.
+1. Every recovery sets `awaits_deploy_confirmation`, from feature version 4 on.
+2. Each partition starts a generation at that configuration, and `HeadUpdater` stores each stream's next offset there. `TrimRules` keeps the records from that offset while the flag is set.
+3. Meanwhile `DeployConfirmation` prevents the registration of an unknown `LATEST` processor. Its worker stays connected, with a standby reason that names the remedy.
+4. `surety recovery confirm-deploys` names the processors that were deployed. One that a partition lacks starts at the offset of step 2, with a backfill, as for `EARLIEST`.
+5. The flag is cleared once every named processor is registered. So a mistyped name leaves the real processor waiting, and the command can be repeated.
 
-An operator who forgets the step has a processor that waits, and loses nothing. The script then needs that command as a step. In the simulation, `DeployChecker.beforeStart` and the restore's operator need the new start.
+The names stay in the configuration, because a partition can get the registration and the end of the flag in one entry.
 
-Events that the producers append again after the recovery would reach this processor too, although it may have charged them in the lost history. That has to follow the rule for any other processor, and needs a test of its own.
+The first draft set the flag only if history was lost. But an exact restore loses the deploys of the archive's last moments, or of an outage of the store, and its step 4 has the producers append before any worker has to be back.
+
+A second recovery with the flag still set keeps the first offset. A processor that was deployed between the two then also gets events from before its deploy. If the second recovery lost history, their work is withheld, so nothing is sent without a decision.
+
+An event that a producer appends again is a new event for this processor, as for any other.
+
+**Not covered.** The simulation builds its configurations without the metadata rules, so it never sets the flag.
 
 ## Options that lost
 
@@ -28,3 +32,4 @@ Events that the producers append again after the recovery would reach this proce
 | The worker states that this cluster had accepted it | It needs three SDKs, and a worker that restarts during the disaster has forgotten it |
 | Start at the recovery until the first `providers resume` | It infers the fact. A new processor before the resume repeats effects, and a lost one after it still skips events |
 | Park at the events between the recovery and the registration | It is safe, but needs the same offsets and the same end, and a decision for each stream |
+| Trim as usual, and park a stream whose events a late confirmation needs | A forgotten step would then delete acknowledged events that nothing has processed |

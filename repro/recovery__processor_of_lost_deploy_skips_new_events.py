@@ -4,7 +4,7 @@
 1. Three nodes are backed up. A processor with start = LATEST is then deployed, and charges an order.
 2. The backup is restored. The worker keeps running, and its token is suspended.
 3. Step 2 of "After history was lost" confirms the producer's token, and then the worker's.
-   Between the two commands, the producer appends an order.
+   Between the two commands, the producer appends an order. The operator then confirms the deploys.
 
 Expected: that order is charged, because "events wait while there is no worker". A refused append is repeated.
 With --without-trigger, the processor is deployed before the backup.
@@ -73,6 +73,7 @@ with create_cluster() as cluster:
     run_cli(cluster, "tokens", "confirm", "workers")
     require_precondition(wait_until(has_worker, 60), "the worker connects again")
     run_cli(cluster, "tokens", "confirm", "shop")
+    run_cli(cluster, "recovery", "confirm-deploys", "billing", may_fail=True)  # Release 0.4.0 lacks it.
     run_cli(cluster, "providers", "resume", "payments")
     require_precondition(is_acknowledged or wait_until(lambda: append_order("order-2"), 30), "order-2 is acknowledged")
     require_precondition(wait_until(lambda: append_order("order-3"), 30), "order-3 is acknowledged")

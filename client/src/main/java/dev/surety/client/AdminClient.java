@@ -548,6 +548,16 @@ public final class AdminClient {
     return confirmRestore("history_lost");
   }
 
+  /**
+   * Names every processor that was deployed before the last recovery. One whose registration was
+   * lost gets the events since the recovery. Any other unknown processor then counts as new.
+   */
+  public JsonNode confirmDeploys(List<String> processorIds) {
+    return transport.fetchJson(
+        Request.create("POST", "recovery", "confirm-deploys")
+            .withJson(Map.of("processors", processorIds)));
+  }
+
   private JsonNode confirmRestore(String declaration) {
     return transport.fetchJson(
         Request.create("POST", "recovery", "confirm").withJson(Map.of("declaration", declaration)));

@@ -322,6 +322,23 @@ class ResolutionTest extends EffectTestBase {
   }
 
   @Test
+  void cannotDenyAnUnknownOutcomeThatWasPendingForLongerThanTheDoubtTimeout() {
+    startPartition(LOOKUP, EVIDENCE_KIND_PENDING, EVIDENCE_KIND_PENDING);
+    fixture.changeProvider(provider -> provider.setDoubtTimeoutMs(300_000));
+    recordObligation("s");
+    advanceSeconds(900);
+
+    resolveDoubt(UNKNOWN_FINDING);
+    advanceSeconds(60);
+    resolveDoubt(EXPIRY);
+    advanceSeconds(241);
+    resolveDoubt(EXPIRY);
+
+    assertThat(responseCodes)
+        .containsExactly(ERROR_CODE_UNSPECIFIED, ERROR_CODE_CONFLICT, ERROR_CODE_UNSPECIFIED);
+  }
+
+  @Test
   void cannotDenyAnUnknownOutcomeBeforeItsAttemptHasLapsed() {
     startPartition(LOOKUP, EVIDENCE_KIND_UNKNOWN, EVIDENCE_KIND_UNKNOWN);
     recordObligation("s");

@@ -138,6 +138,8 @@ public enum Rule {
   DEFERRED_WITHDRAWAL(2),
   /** A doubt that no call can end becomes outcome_unknown at once. */
   FINAL_DOUBTS(2),
+  /** An unknown outcome records until when the provider reported the work as pending. */
+  PENDING_OUTCOMES(4),
   /** The last pending reply is retained, and restarts the watch of a doubt. */
   PENDING_REPLIES(2),
   /** Corrections of a provider's definition reach the obligations that pinned an older one. */
@@ -181,6 +183,8 @@ public enum Rule {
    * target.
    */
   CHECKED_SENT_EVENTS(4),
+  /** After a recovery, an operator names the processors whose registration it may have lost. */
+  CONFIRMED_DEPLOYS(4),
   /** The metadata records the recovery after which a provider was last resumed. */
   RECORDED_RESUME(2),
   /**

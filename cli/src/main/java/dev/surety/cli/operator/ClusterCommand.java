@@ -148,6 +148,7 @@ public final class ClusterCommand {
             .filter(partition -> partition.path("available").asBoolean())
             .count();
     ArchiveCommand.printConfirmationNotice(output, cluster.path("archive"));
+    RecoveryCommand.printDeployNotice(output, cluster);
     if (cluster.path("awaits_disk_confirmation").asBoolean()) {
       output.printLine(
           "Every provider is paused, because most disks cannot be told from old images after a reboot.");

@@ -5,15 +5,17 @@ import dev.surety.cli.operator.Converters.TextConverter;
 import dev.surety.client.AdminClient;
 import dev.surety.client.Selection;
 import java.io.IOException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
 /** Records an operator's declarations after a restore or a forced recovery. */
 @Command(
     name = "recovery",
-    description = "Confirm a restore from the archive, or timers after a recovery.")
+    description = "Confirm a restore from the archive, or deploys and timers after a recovery.")
 public final class RecoveryCommand {
   @Command(
       name = "confirm",
@@ -43,6 +45,56 @@ public final class RecoveryCommand {
               status,
               () -> output.printNotice("Confirmed. Providers stay paused until you resume them"));
         });
+  }
+
+  @Command(
+      name = "confirm-deploys",
+      description = {
+        "Name every processor that was deployed before the recovery.",
+        "One whose deploy was lost gets the events since the recovery. Any other then counts as new.",
+        "Until the named ones are registered, a repeated command replaces the list."
+      })
+  void confirmDeploys(
+      @Mixin Connection connection,
+      @Parameters(paramLabel = "PROCESSOR", arity = "0..*") @Nullable List<String> processorIds,
+      @Option(
+              names = "--none-lost",
+              description = "`surety processors list` already shows every processor.")
+          boolean isNoneLost)
+      throws IOException {
+    if (isNoneLost == (processorIds != null)) {
+      throw connection.createUsageError("give either the processors' ids or --none-lost");
+    }
+    connection.runCommand(
+        (client, output) -> {
+          JsonNode result =
+              client.getAdmin().confirmDeploys(processorIds == null ? List.of() : processorIds);
+          output.printResult(
+              result,
+              () ->
+                  output.printNotice(
+                      result.path("awaited_processors").isEmpty()
+                          ? "Confirmed"
+                          : describeAwaitedProcessors(result)));
+        });
+  }
+
+  /** Prints what the deploys of {@code cluster} wait for after a recovery, if anything. */
+  static void printDeployNotice(Output output, JsonNode cluster) {
+    if (cluster.path("awaits_deploy_confirmation").asBoolean()) {
+      output.printLine(
+          "A recovery may have lost deploys, so no new LATEST processor is registered, and no record since then is trimmed.");
+      output.printLine(
+          cluster.path("awaited_processors").isEmpty()
+              ? "Name every processor that was deployed before it with `surety recovery confirm-deploys`."
+              : describeAwaitedProcessors(cluster));
+      output.printLine("");
+    }
+  }
+
+  private static String describeAwaitedProcessors(JsonNode result) {
+    return "Waiting for the workers of %s. To correct that list, repeat `surety recovery confirm-deploys`"
+        .formatted(result.path("awaited_processors"));
   }
 
   @Command(

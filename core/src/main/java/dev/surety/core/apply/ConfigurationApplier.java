@@ -76,6 +76,10 @@ public final class ConfigurationApplier {
           DeploymentRules.recordTypesAtUpgrade(
               state.getDeployments(), deployments, configuration.getProcessorsList());
     }
+    if (old.getAwaitsDeployConfirmation() || configuration.getAwaitsDeployConfirmation()) {
+      deployments =
+          DeploymentRules.recordRecovery(state.getDeployments(), deployments, configuration);
+    }
     if (state.isApplying(Rule.PAUSE_COUNTS)) {
       deployments = DeploymentRules.countPauses(deployments, old, configuration);
     }
@@ -262,7 +266,7 @@ public final class ConfigurationApplier {
       ProcessorDefinition processor = processors.get(index);
       if (index < oldProcessors.size()
           ? changesDueRebuilds(state, oldProcessors.get(index), processor)
-          : HeadUpdater.startsAtEarliest(processor)) {
+          : HeadUpdater.startsBeforeRegistration(processor, deployments.getProcessors(index))) {
         return true;
       }
     }

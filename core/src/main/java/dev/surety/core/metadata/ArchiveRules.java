@@ -248,6 +248,10 @@ public final class ArchiveRules {
                 .setAwaitsConfirmation(true)
                 .setBarrier(settings != null)
                 .setTestCopy(settings == null));
+    // The archive of an earlier release has a lower version, which the new members then raise.
+    if (Rule.CONFIRMED_DEPLOYS.holdsAt(MetadataRules.findCommonFeatureVersion(state))) {
+      DeployConfirmation.requireConfirmation(state.getConfigurationBuilder());
+    }
     if (settings != null) {
       state.setArchive(settings);
       markStartsChecked(state);

@@ -155,6 +155,9 @@ public final class MetadataRules {
       case DISABLE_ARCHIVE -> ArchiveRules.disableArchive(next);
       case ADVANCE_ARCHIVE -> ArchiveRules.advanceArchive(next, command.getAdvanceArchive());
       case CONFIRM_RESTORE -> ArchiveRules.confirmRestore(next, command.getConfirmRestore());
+      case CONFIRM_DEPLOYS ->
+          DeployConfirmation.confirmDeploys(
+              next.getConfigurationBuilder(), command.getConfirmDeploys());
       case SET_RETENTION_RULE, REMOVE_RETENTION_PREFIX -> RetentionRules.changeRules(next, command);
       case ADOPT_RESTORED_METADATA, COMMAND_NOT_SET ->
           throw new InvalidInputException("The metadata command is empty");
@@ -262,6 +265,9 @@ public final class MetadataRules {
     configuration.setRecoveryCount(recoveryCount).clearAwaitsDiskConfirmation();
     if (Rule.WITHHELD_WORK.holdsAt(configuration.getFeatureVersion())) {
       configuration.setLossyRecoveryCount(recoveryCount);
+    }
+    if (Rule.CONFIRMED_DEPLOYS.holdsAt(configuration.getFeatureVersion())) {
+      DeployConfirmation.requireConfirmation(configuration);
     }
     configuration.getProvidersBuilderList().forEach(provider -> provider.setPaused(true));
     // No disk may have the entries of the last moves.

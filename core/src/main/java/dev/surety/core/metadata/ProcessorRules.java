@@ -20,7 +20,7 @@ import java.util.stream.Stream;
 
 /** Registrations of processors. */
 final class ProcessorRules {
-  private static final int MAX_PROCESSOR_COUNT = 1000;
+  static final int MAX_PROCESSOR_COUNT = 1000;
   private static final int MAX_DEFINITION_BYTES = 16 << 10;
 
   private ProcessorRules() {}
@@ -30,7 +30,8 @@ final class ProcessorRules {
     ClusterConfiguration.Builder configuration = state.getConfigurationBuilder();
     for (ProcessorDefinition processor : command.getProcessorsList()) {
       validateDefinition(processor);
-      if (configuration.getRemovedProcessorIdsList().contains(processor.getId())) {
+      if (configuration.getRemovedProcessorIdsList().contains(processor.getId())
+          || DeployConfirmation.preventsRegistration(configuration, processor)) {
         continue; // The worker's other processors still run.
       }
       int index =
@@ -45,6 +46,7 @@ final class ProcessorRules {
         }
       } else if (configuration.getProcessorsCount() < MAX_PROCESSOR_COUNT) {
         configuration.addProcessors(processor);
+        DeployConfirmation.recordRegistration(configuration, processor.getId());
       } else {
         throw new InvalidInputException(
             ErrorCode.ERROR_CODE_TOO_LARGE,

@@ -81,7 +81,8 @@ public final class RegistrationPolicy {
     for (ProcessorDefinition processor : connected.stream().distinct().toList()) {
       ProcessorDefinition registered = registrations.get(processor.getId());
       if (registered == null
-          || (!Declarations.areConflicting(registered, processor)
+          ? !DeployConfirmation.preventsRegistration(configuration, processor)
+          : (!Declarations.areConflicting(registered, processor)
               && !Rollouts.preventsRegistration(configuration, registered, processor)
               && findStateVersionRefusal(configuration, registered, processor) == null)) {
         successors.merge(processor.getId(), processor, BinaryOperator.maxBy(PRECEDENCE));

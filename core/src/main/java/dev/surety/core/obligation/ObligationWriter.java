@@ -207,6 +207,12 @@ public final class ObligationWriter {
           .setSourceOffset(recorded.getSourceOffset())
           .setSourceEventId(recorded.getSourceEventId());
     }
+    if (outcome.getCause() == Cause.CAUSE_OUTCOME_UNKNOWN
+        && obligation.getAccepted()
+        && stream.state.isApplying(Rule.PENDING_OUTCOMES)) {
+      settled.setPendingUntilMs(
+          obligation.getAcceptanceInDoubt() ? obligation.getDoubtStartedAtMs() : stream.nowMs);
+    }
     inheritTrace(stream, settledRecord, recorded);
     if (obligation.getWithheld()) {
       settledRecord.setWithheldDepth(record.getWithheldDepth() + 1);

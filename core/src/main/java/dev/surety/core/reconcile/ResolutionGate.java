@@ -279,10 +279,12 @@ public final class ResolutionGate {
     long waitMs = contract.hasRequestLifetimeMs() ? LapseClock.getWaitMs(contract) : 0;
     // No poll follows an outcome, so work that was pending counts as running for doubt_timeout.
     boolean wasPending =
-        PendingReplies.mayStillRun(
-            OpenObligation.newBuilder().setHistory(settled.getHistory()).build(),
-            provider.getDoubtTimeoutMs(),
-            outcome.getTimeMs());
+        (settled.hasPendingUntilMs()
+                && outcome.getTimeMs() - settled.getPendingUntilMs() < provider.getDoubtTimeoutMs())
+            || PendingReplies.mayStillRun(
+                OpenObligation.newBuilder().setHistory(settled.getHistory()).build(),
+                provider.getDoubtTimeoutMs(),
+                outcome.getTimeMs());
     long endMs = wasPending ? outcome.getTimeMs() + provider.getDoubtTimeoutMs() : 0;
     for (Attempt attempt : settled.getHistory().getAttemptsList()) {
       if (attempt.getOpen()) {

@@ -129,7 +129,12 @@ final class TrimRules {
 
   /** Returns the lowest offset that a processor may still get, or the maximum if there is none. */
   private static long findProcessorOffset(PartitionState state, StreamHead head) {
-    long offset = Long.MAX_VALUE;
+    // A processor whose registration a recovery has lost gets the records since then.
+    long offset =
+        state.getDeployments().getRecoveryGeneration() > 0
+                && head.getRecoveryOffset() < head.getNextOffset()
+            ? head.getRecoveryOffset()
+            : Long.MAX_VALUE;
     for (Checkpoint checkpoint : head.getCheckpointsList()) {
       if (state.isBehind(checkpoint)) {
         // A rebuild or a rerun needs all history until its end, because a deploy can restart it.

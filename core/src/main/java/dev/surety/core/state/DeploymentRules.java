@@ -135,6 +135,29 @@ public final class DeploymentRules {
     return finishChange(old, result);
   }
 
+  /**
+   * Starts a generation when {@code configuration} begins to await a confirmation of deploys, and
+   * lets each new processor that an operator has named start there. A further recovery before the
+   * confirmation keeps that generation.
+   */
+  public static Deployments recordRecovery(
+      Deployments old, Deployments next, ClusterConfiguration configuration) {
+    Deployments.Builder result = next.toBuilder();
+    for (int index = old.getProcessorsCount(); index < next.getProcessorsCount(); index++) {
+      ProcessorDefinition processor = configuration.getProcessors(index);
+      if (!HeadUpdater.startsAtEarliest(processor)
+          && configuration.getRecoveredProcessorIdsList().contains(processor.getId())) {
+        result.getProcessorsBuilder(index).setStartGeneration(old.getRecoveryGeneration());
+      }
+    }
+    if (!configuration.getAwaitsDeployConfirmation()) {
+      result.clearRecoveryGeneration();
+    } else if (old.getRecoveryGeneration() == 0) {
+      result.setRecoveryGeneration(old.getGeneration() + 1);
+    }
+    return finishChange(old, result);
+  }
+
   /** Counts the pauses that begin with {@code next}. They start no generation. */
   public static Deployments countPauses(
       Deployments deployments, ClusterConfiguration old, ClusterConfiguration next) {

@@ -77,14 +77,22 @@ public final class HeadUpdater {
     StreamHead.Builder head = stored.toBuilder().setKnownProcessorCount(processors.size());
     long nextOffset = stored.getNextOffset();
     for (int index = stored.getKnownProcessorCount(); index < processors.size(); index++) {
-      if (startsAtEarliest(processors.get(index)) && nextOffset > 0) {
-        head.addCheckpoints(createCheckpoint(processors.get(index), 0).setPendingEnd(nextOffset));
+      long startOffset =
+          computeStartOffset(stored, processors.get(index), deployments.getProcessors(index));
+      if (startOffset < nextOffset) {
+        head.addCheckpoints(
+            createCheckpoint(processors.get(index), startOffset)
+                .setCursor(startOffset)
+                .setPendingEnd(nextOffset));
       }
     }
     if (state.isApplyingUnversionedEntry()) {
       return head.build();
     }
     head.setGeneration(deployments.getGeneration()).clearProcessorOffsets();
+    long recoveryGeneration = deployments.getRecoveryGeneration();
+    head.setRecoveryOffset(
+        recoveryGeneration == 0 ? 0 : getRecoveryOffset(stored, recoveryGeneration));
     for (int index = 0; index < processors.size() && nextOffset > 0; index++) {
       ProcessorDeployment deployment = deployments.getProcessors(index);
       ProcessorOffsets offsets = computeOffsets(stored, index, processors.get(index), deployment);
@@ -140,12 +148,35 @@ public final class HeadUpdater {
     return processor.getStartPosition() == StartPosition.START_POSITION_EARLIEST;
   }
 
+  /** Whether a new processor gets records that idle streams already have. */
+  public static boolean startsBeforeRegistration(
+      ProcessorDefinition processor, ProcessorDeployment deployment) {
+    return startsAtEarliest(processor) || deployment.getStartGeneration() > 0;
+  }
+
+  /** Requires that {@code processor} was registered after {@code stored} was written. */
+  private static long computeStartOffset(
+      StreamHead stored, ProcessorDefinition processor, ProcessorDeployment deployment) {
+    if (startsAtEarliest(processor)) {
+      return 0;
+    }
+    return deployment.getStartGeneration() == 0
+        ? stored.getNextOffset()
+        : getRecoveryOffset(stored, deployment.getStartGeneration());
+  }
+
+  private static long getRecoveryOffset(StreamHead stored, long recoveryGeneration) {
+    return stored.getGeneration() < recoveryGeneration
+        ? stored.getNextOffset()
+        : stored.getRecoveryOffset();
+  }
+
   private static ProcessorOffsets computeOffsets(
       StreamHead stored, int index, ProcessorDefinition processor, ProcessorDeployment deployment) {
     ProcessorOffsets.Builder offsets = getOffsets(stored, index).toBuilder();
     if (!startsAtEarliest(processor)) {
       if (index >= stored.getKnownProcessorCount()) {
-        offsets.setStartOffset(stored.getNextOffset());
+        offsets.setStartOffset(computeStartOffset(stored, processor, deployment));
       } else if (stored.getGeneration() == 0) {
         int checkpointIndex = findCheckpointIndex(stored, processor.getId());
         offsets

@@ -193,15 +193,24 @@ public final class LocalCluster implements AutoCloseable {
         .orElseThrow(() -> new ClusterException("The cluster was not restored from an archive"));
   }
 
-  /** Declares the archive of a restored cluster complete, and resumes every provider. */
+  /** Declares that a restore has lost no effect and no deploy, and resumes every provider. */
   public void confirmRestore() {
     declareArchiveComplete();
+    confirmDeploys();
     resumeProviders();
   }
 
   public void declareArchiveComplete() {
     String declaration = "{\"declaration\":\"archive_complete\"}";
     client.sendJson("POST", "/v1/recovery/confirm", declaration.getBytes(StandardCharsets.UTF_8));
+  }
+
+  /** Declares that a recovery has lost no deploy. A node of release 0.4.0 awaits no declaration. */
+  public void confirmDeploys() {
+    if (client.getJson("/v1/cluster").path("awaits_deploy_confirmation").asBoolean()) {
+      byte[] body = "{\"processors\":[]}".getBytes(StandardCharsets.UTF_8);
+      client.sendJson("POST", "/v1/recovery/confirm-deploys", body);
+    }
   }
 
   public void resumeProviders() {

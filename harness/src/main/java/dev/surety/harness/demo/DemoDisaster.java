@@ -63,6 +63,7 @@ record DemoDisaster(Testbed testbed, LoadGenerator generator, String archiveUrl)
     progress.printLine("Repeat the recent appends, confirm the restore, and resume the providers");
     appends.repeatAppends(client);
     cluster.declareArchiveComplete();
+    cluster.confirmDeploys();
     testbed.waitForProcessors(/* maxBehindHostCount= */ 0);
     cluster.resumeProviders();
   }

@@ -1,5 +1,6 @@
 package dev.surety.node.worker;
 
+import dev.surety.core.metadata.DeployConfirmation;
 import dev.surety.core.metadata.RegistrationPolicy;
 import dev.surety.protocol.ClusterConfiguration;
 import dev.surety.protocol.Declarations;
@@ -37,6 +38,12 @@ final class Registrations {
     for (ProcessorDefinition processor : processors) {
       if (configuration.getRemovedProcessorIdsList().contains(processor.getId())) {
         reasons.add("processor '" + processor.getId() + "' was removed by an operator");
+        continue;
+      }
+      if (DeployConfirmation.preventsRegistration(configuration, processor)) {
+        reasons.add(
+            "processor '%s' is unknown, and a recovery may have lost its deploy. %s"
+                .formatted(processor.getId(), DeployConfirmation.REMEDY));
         continue;
       }
       ProcessorDefinition registered = definitions.getOrDefault(processor.getId(), processor);

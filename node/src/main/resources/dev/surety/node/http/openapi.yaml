@@ -552,6 +552,8 @@ components:
         feature_version: {type: integer, description: The committed version}
         archive: {$ref: "#/components/schemas/Archive"}
         awaits_disk_confirmation: {type: boolean, description: "Most disks may be old images, so every provider is paused until an operator resumes one"}
+        awaits_deploy_confirmation: {type: boolean, description: "A recovery may have lost deploys, so no unnamed LATEST processor is registered, and no record since the recovery is trimmed"}
+        awaited_processors: &awaitedProcessors {type: array, items: {type: string}, description: Named in a confirmation of deploys but not registered yet}
         nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
         partitions:
           type: array
@@ -1260,6 +1262,17 @@ paths:
         - {$ref: "#/components/parameters/page_token"}
       requestBody: {$ref: "#/components/requestBodies/Comment"}
       responses: {"200": {$ref: "#/components/responses/BulkPage"}, default: *problem}
+  /v1/recovery/confirm-deploys:
+    post:
+      operationId: confirmDeploys
+      summary: Name every processor that was deployed before the last recovery. Those that it has lost start at the recovery
+      x-scope: admin
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object, required: [processors], properties: {processors: {type: array, items: {type: string}}}}}}
+      responses:
+        "200": {description: Recorded, content: {application/json: {schema: {type: object, properties: {awaited_processors: *awaitedProcessors}}}}}
+        default: *problem
   /v1/recovery/confirm-timers:
     post:
       operationId: confirmTimers

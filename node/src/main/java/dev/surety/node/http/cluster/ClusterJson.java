@@ -3,6 +3,7 @@ package dev.surety.node.http.cluster;
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.surety.connectors.rest.RestConnector;
 import dev.surety.core.control.ObservedStatus;
+import dev.surety.core.metadata.DeployConfirmation;
 import dev.surety.core.metadata.Groups;
 import dev.surety.core.metadata.ReplicaCounts;
 import dev.surety.core.record.WireNames;
@@ -46,6 +47,10 @@ record ClusterJson(
         "feature_version", FeatureVersions.getCommitted(metadata.getConfiguration()));
     json.writeBooleanField(
         "awaits_disk_confirmation", metadata.getConfiguration().getAwaitsDiskConfirmation());
+    json.writeBooleanField(
+        "awaits_deploy_confirmation", metadata.getConfiguration().getAwaitsDeployConfirmation());
+    Json.writeStrings(
+        json, "awaited_processors", DeployConfirmation.listAwaitedIds(metadata.getConfiguration()));
     json.writeObjectFieldStart("archive");
     ArchiveJson.writeStatus(json, ArchiveStatus.mergeStatuses(metadata, statuses));
     json.writeEndObject();

@@ -1,10 +1,12 @@
 package dev.surety.node.http.obligation;
 
 import com.google.protobuf.ByteString;
+import dev.surety.core.metadata.DeployConfirmation;
 import dev.surety.node.http.ApiContext;
 import dev.surety.node.http.ApiException;
 import dev.surety.node.http.BulkSource;
 import dev.surety.node.http.Exchange;
+import dev.surety.node.http.Json;
 import dev.surety.node.http.Listing;
 import dev.surety.node.http.QueryParameters;
 import dev.surety.node.http.RequestFields;
@@ -15,6 +17,8 @@ import dev.surety.protocol.BulkAction;
 import dev.surety.protocol.BulkRequest;
 import dev.surety.protocol.Cause;
 import dev.surety.protocol.ClusterConfiguration;
+import dev.surety.protocol.ConfirmDeploys;
+import dev.surety.protocol.MetadataCommand;
 import dev.surety.protocol.Rule;
 import dev.surety.protocol.Selector;
 import dev.surety.protocol.SentEvents;
@@ -22,7 +26,8 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * Decides in bulk about what a recovery has withheld, and about the timers that imports discard.
+ * Decides in bulk about what a recovery has withheld or lost, and about the timers that imports
+ * discard.
  */
 public final class RecoveryRoutes {
   private static final List<String> COMMON_PARAMETERS =
@@ -37,6 +42,7 @@ public final class RecoveryRoutes {
   public List<Route> listRoutes() {
     List<String> comment = List.of("comment");
     return List.of(
+        Route.post("/v1/recovery/confirm-deploys", Access.ADMIN, this::confirmDeploys),
         createRoute(
             "/v1/recovery/resolve",
             BulkAction.BULK_ACTION_RESOLVE,
@@ -57,6 +63,39 @@ public final class RecoveryRoutes {
             BulkAction.BULK_ACTION_RESTORE_TIMERS,
             List.of("overdue", "timer_name"),
             comment));
+  }
+
+  private void confirmDeploys(Exchange exchange) {
+    RequestFields.readFields(
+        exchange,
+        List.of("processors"),
+        fields -> {
+          if (!fields.hasField("processors")) {
+            throw Refusals.createInvalid("processors", "is required");
+          }
+          MetadataCommand.Builder command =
+              MetadataCommand.newBuilder()
+                  .setConfirmDeploys(
+                      ConfirmDeploys.newBuilder()
+                          .addAllProcessorIds(fields.getStrings("processors")));
+          exchange.sendJson(
+              api.readCurrentMetadata()
+                  .thenCompose(
+                      metadata -> {
+                        if (!Rule.CONFIRMED_DEPLOYS.holdsAt(
+                            metadata.getConfiguration().getFeatureVersion())) {
+                          throw new ApiException(
+                              409,
+                              "This action needs feature version 4. Finish upgrading the nodes");
+                        }
+                        return api.submitCommand(exchange, command);
+                      }),
+              (json, metadata) ->
+                  Json.writeStrings(
+                      json,
+                      "awaited_processors",
+                      DeployConfirmation.listAwaitedIds(metadata.getConfiguration())));
+        });
   }
 
   private Route createRoute(
