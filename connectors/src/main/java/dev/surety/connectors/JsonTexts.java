@@ -20,7 +20,8 @@ public final class JsonTexts {
 
   /** Whether the body starts as a JSON document, or is labelled as one and contains an object. */
   public static boolean hasUnreadableJson(ProviderResponse response) {
-    if (!response.getJson().isMissingNode()) {
+    if (!response.getJson().isMissingNode()
+        || (response.getBody().isEmpty() && !response.isPruned())) {
       return false;
     }
     String text = response.getBody().stripLeading();

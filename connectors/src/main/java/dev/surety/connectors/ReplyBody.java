@@ -15,10 +15,12 @@ import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpUtil;
+import io.netty.util.AsciiString;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.Charset;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -26,7 +28,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
+import java.util.regex.Pattern;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.InflaterInputStream;
 
@@ -44,6 +46,13 @@ record ReplyBody(
 
   /** Requests ask for no compression, so a reply's reservation does not count this memory. */
   private static final int MAX_DECOMPRESSED_BYTES = ActiveCall.MAX_RESPONSE_BYTES;
+
+  private static final List<AsciiString> CODING_HEADERS =
+      List.of(HttpHeaderNames.CONTENT_ENCODING, HttpHeaderNames.TRANSFER_ENCODING);
+
+  /** Some servers state a charset in Content-Encoding. */
+  private static final Pattern NO_COMPRESSION =
+      Pattern.compile("|identity|chunked|none|binary|[78]bit|utf-?8|us-ascii|iso-8859-\\d+");
 
   /** Throws if the body cannot be decoded, in which case the response proves nothing. */
   static ReplyBody decodeBody(HttpResponse response, ByteBuf received) throws IOException {
@@ -119,16 +128,18 @@ record ReplyBody(
 
   /** Returns the compressions in the order in which the sender applied them. */
   private static List<String> listCodings(HttpResponse response) {
-    return Stream.of(HttpHeaderNames.CONTENT_ENCODING, HttpHeaderNames.TRANSFER_ENCODING)
-        .flatMap(name -> response.headers().getAll(name).stream())
-        .flatMap(value -> Stream.of(value.split(",", -1)))
-        .map(coding -> coding.strip().toLowerCase(Locale.ROOT))
-        // Some servers state a charset in Content-Encoding.
-        .filter(
-            coding ->
-                !coding.matches(
-                    "|identity|chunked|none|binary|[78]bit|utf-?8|us-ascii|iso-8859-\\d+"))
-        .toList();
+    List<String> codings = new ArrayList<>(0);
+    for (AsciiString name : CODING_HEADERS) {
+      for (String value : response.headers().getAll(name)) {
+        for (String item : value.split(",", -1)) {
+          String coding = item.strip().toLowerCase(Locale.ROOT);
+          if (!NO_COMPRESSION.matcher(coding).matches()) {
+            codings.add(coding);
+          }
+        }
+      }
+    }
+    return codings;
   }
 
   private static ByteBuf decompressBytes(String coding, ByteBuf bytes) throws IOException {

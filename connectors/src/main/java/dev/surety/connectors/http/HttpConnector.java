@@ -51,6 +51,8 @@ public final class HttpConnector implements Connector {
   private static final JsonPointer STATE_POINTER = JsonPointer.compile("/state");
   private static final Set<String> UNAPPLIED_STATES =
       Set.of("pending", "declined", "aborted", "absent", "invalid");
+  private static final Pattern UNAPPLIED_STATE_FIELD =
+      Pattern.compile("\"state\"\\s*:\\s*\"(?:" + String.join("|", UNAPPLIED_STATES) + ")\"");
 
   private final ParseCache<SuccessRule> rules = new ParseCache<>(SuccessRule::parse);
 
@@ -210,10 +212,9 @@ public final class HttpConnector implements Connector {
   }
 
   private static boolean hasUnreadableState(ProviderResponse response) {
-    return response.getJson().isMissingNode()
-        && UNAPPLIED_STATES.stream()
-            .map(state -> Pattern.compile("\"state\"\\s*:\\s*\"" + state + '"'))
-            .anyMatch(pattern -> pattern.matcher(response.getBody()).find());
+    return !response.getBody().isEmpty()
+        && response.getJson().isMissingNode()
+        && UNAPPLIED_STATE_FIELD.matcher(response.getBody()).find();
   }
 
   /** A body that the rule has matched may have the state "applied" without being a document. */
