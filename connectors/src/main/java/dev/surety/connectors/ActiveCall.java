@@ -54,6 +54,9 @@ final class ActiveCall implements ConnectionPool.Waiter, PooledConnection.Respon
   private final ReplyReservation reservation;
   private @Nullable ScheduledFuture<?> timeout;
 
+  /** By the clock of the event loop's timers. Moving it costs less than a new {@link #timeout}. */
+  private long timeoutStartNs;
+
   /** Null until the write starts. */
   private @Nullable PooledConnection connection;
 
@@ -95,12 +98,17 @@ final class ActiveCall implements ConnectionPool.Waiter, PooledConnection.Respon
   }
 
   private void startTimeout() {
-    long timeoutMs = call.provider().getCallTimeoutMs();
-    timeout =
-        eventLoop.schedule(
-            () -> failCall("call_timeout of " + timeoutMs + "ms elapsed"),
-            timeoutMs,
-            TimeUnit.MILLISECONDS);
+    timeoutStartNs = System.nanoTime();
+    timeout = eventLoop.schedule(this::checkTimeout, getCallTimeoutNs(), TimeUnit.NANOSECONDS);
+  }
+
+  private void checkTimeout() {
+    long remainingNs = getCallTimeoutNs() - (System.nanoTime() - timeoutStartNs);
+    if (remainingNs > 0) {
+      timeout = eventLoop.schedule(this::checkTimeout, remainingNs, TimeUnit.NANOSECONDS);
+    } else {
+      failCall("call_timeout of " + call.provider().getCallTimeoutMs() + "ms elapsed");
+    }
   }
 
   @Override
@@ -126,8 +134,7 @@ final class ActiveCall implements ConnectionPool.Waiter, PooledConnection.Respon
         connection = acquired;
         // The wait for a connection must not turn a reply within call_timeout into a doubt.
         writeStartNs = clock.getMonotonicNs();
-        Objects.requireNonNull(timeout).cancel(false);
-        startTimeout();
+        timeoutStartNs = System.nanoTime();
         requestWritten = acquired.writeRequest(exchange.request().getMethod(), request, this);
         watchWrite(requestWritten);
       }
@@ -378,7 +385,9 @@ final class ActiveCall implements ConnectionPool.Waiter, PooledConnection.Respon
   private void failCall(String message) {
     if (markFinished()) {
       reservation.close();
-      pool.removeWaiter(this);
+      if (connection == null) {
+        pool.removeWaiter(this);
+      }
       reportAfterAbort(
           EvidenceMessages.createEvidence(
                   connection != null ? EVIDENCE_KIND_UNKNOWN : EVIDENCE_KIND_NOT_SENT,

@@ -1,16 +1,16 @@
 package dev.surety.connectors;
 
 import dev.surety.connectors.ConnectionPool.Waiter;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.SequencedMap;
-import java.util.SequencedSet;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The calls that wait for a connection. Streams are served round robin. */
 final class ConnectionWaiters {
-  private final SequencedMap<String, SequencedSet<Waiter>> waitersByStream = new LinkedHashMap<>();
+  private final SequencedMap<String, Deque<Waiter>> waitersByStream = new LinkedHashMap<>();
   private int size;
 
   int size() {
@@ -19,14 +19,15 @@ final class ConnectionWaiters {
 
   void add(Waiter waiter) {
     waitersByStream
-        .computeIfAbsent(waiter.getStream(), unused -> new LinkedHashSet<>())
+        .computeIfAbsent(waiter.getStream(), unused -> new ArrayDeque<>(1))
         .add(waiter);
     size++;
   }
 
-  /** Returns whether {@code waiter} was waiting. Its stream goes to the end of the round. */
+  /** Returns whether {@code waiter} was waiting. Its stream goes to the end of the round.
+   * Waiters are served and time out in their order, so the search is short. */
   boolean remove(Waiter waiter) {
-    SequencedSet<Waiter> waiters = waitersByStream.get(waiter.getStream());
+    Deque<Waiter> waiters = waitersByStream.get(waiter.getStream());
     if (waiters == null || !waiters.remove(waiter)) {
       return false;
     }

@@ -89,7 +89,7 @@ public final class HttpProviderGateway implements ProviderGateway {
     resolvedTokens = new ResolvedTokens(budgets.tokens, this.context.nettyEventLoop(), clock);
     localDeclarations = new LocalDeclarations(localProviders);
     this.clock = clock;
-    killDeadlines = new KillDeadlines(killTimer);
+    killDeadlines = new KillDeadlines(killTimer, clock);
     dialer = new ProviderDialer(this.context);
     evictionTimerId = this.context.setPeriodic(EVICTION_INTERVAL_MS, id -> evictCachedEntries());
   }

@@ -117,13 +117,31 @@ class SendLeaseTest implements KillTimer {
 
   @Test
   void keepsTheTimerAtTheEarliestDeadline() {
-    var deadlines = new KillDeadlines(this);
+    var deadlines = new KillDeadlines(this, fixture);
     List.of(20L, 10L, 10L, 30L)
         .forEach(each -> deadlines.replaceDeadline(KillDeadlines.NONE, each));
     List.of(10L, 20L, 10L, 30L)
         .forEach(each -> deadlines.replaceDeadline(each, KillDeadlines.NONE));
 
     assertThat(deadlinesNs).containsExactly(20L, 10L, 30L, Long.MAX_VALUE);
+  }
+
+  @Test
+  void movesADistantTimerOnceForManyRepliesAndNeverLeavesItLate() {
+    var deadlines = new KillDeadlines(this, fixture);
+    long firstNs = SECONDS.toNanos(60);
+    long stepNs = MILLISECONDS.toNanos(1);
+    for (int index = 0; index < 150; index++) {
+      deadlines.replaceDeadline(KillDeadlines.NONE, firstNs + index * stepNs);
+    }
+    for (int index = 0; index < 149; index++) {
+      deadlines.replaceDeadline(firstNs + index * stepNs, KillDeadlines.NONE);
+    }
+    deadlines.replaceDeadline(firstNs + 149 * stepNs, firstNs + 100 * stepNs);
+    deadlines.replaceDeadline(firstNs + 100 * stepNs, KillDeadlines.NONE);
+
+    assertThat(deadlinesNs)
+        .containsExactly(firstNs, firstNs + 101 * stepNs, firstNs + 100 * stepNs, Long.MAX_VALUE);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.surety.protocol;
 
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,12 +11,19 @@ import org.jspecify.annotations.Nullable;
 public final class BudgetReservation implements AutoCloseable {
   private static final class Holding {
     final ResourceBudget budget;
+    final AtomicLong ownerCounter;
     final @Nullable Holding next;
     long amount;
 
-    Holding(ResourceBudget budget, @Nullable Holding next) {
+    Holding(ResourceBudget budget, String owner, @Nullable Holding next) {
       this.budget = budget;
       this.next = next;
+      ownerCounter = budget.getOwnerCounter(owner);
+    }
+
+    void addAmount(long addedAmount) {
+      amount += addedAmount;
+      ownerCounter.addAndGet(addedAmount);
     }
   }
 
@@ -30,10 +38,6 @@ public final class BudgetReservation implements AutoCloseable {
     this.owner = owner;
   }
 
-  public String getOwner() {
-    return owner;
-  }
-
   /** An amount above the limit is granted if the budget is unused, so that it cannot starve. */
   public boolean tryReserve(ResourceBudget budget, long amount) {
     return tryReserve(budget, amount, 0);
@@ -44,7 +48,7 @@ public final class BudgetReservation implements AutoCloseable {
     if (closed || !budget.tryReserve(amount, headroom)) {
       return false;
     }
-    getHolding(budget).amount += amount;
+    getHolding(budget).addAmount(amount);
     return true;
   }
 
@@ -52,7 +56,7 @@ public final class BudgetReservation implements AutoCloseable {
   public synchronized void forceReserve(ResourceBudget budget, long amount) {
     if (!closed && amount != 0) {
       budget.addAmount(amount);
-      getHolding(budget).amount += amount;
+      getHolding(budget).addAmount(amount);
     }
   }
 
@@ -81,7 +85,7 @@ public final class BudgetReservation implements AutoCloseable {
     closed = true;
     for (Holding holding = firstHolding; holding != null; holding = holding.next) {
       holding.budget.addAmount(-holding.amount);
-      holding.budget.reservations.remove(this);
+      holding.addAmount(-holding.amount);
     }
     firstHolding = null;
   }
@@ -89,9 +93,8 @@ public final class BudgetReservation implements AutoCloseable {
   private Holding getHolding(ResourceBudget budget) {
     Holding holding = findHolding(budget);
     if (holding == null) {
-      holding = new Holding(budget, firstHolding);
+      holding = new Holding(budget, owner, firstHolding);
       firstHolding = holding;
-      budget.reservations.add(this);
     }
     return holding;
   }

@@ -3,7 +3,6 @@ package dev.surety.protocol;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -26,7 +25,7 @@ public final class ResourceBudget {
   private final long guaranteedAmount;
   private final List<ResourceBudget> otherStages = new ArrayList<>();
   private final AtomicLong used = new AtomicLong();
-  final Set<BudgetReservation> reservations = ConcurrentHashMap.newKeySet();
+  private final Map<String, AtomicLong> usedByOwner = new ConcurrentHashMap<>();
 
   /** Creates a budget that shares its {@code limit} with no other. */
   public ResourceBudget(long limit) {
@@ -95,13 +94,15 @@ public final class ResourceBudget {
   /** Returns the amounts by the name of their owner. On an idle node, each entry is a leak. */
   public Map<String, Long> getUsedByOwner() {
     Map<String, Long> amounts = new TreeMap<>();
-    for (BudgetReservation reservation : reservations) {
-      long amount = reservation.getAmount(this);
-      if (amount != 0) {
-        amounts.merge(reservation.getOwner(), amount, Long::sum);
-      }
-    }
+    usedByOwner.forEach((owner, counter) -> amounts.put(owner, counter.get()));
+    amounts.values().removeIf(amount -> amount == 0);
     return amounts;
+  }
+
+  /** Returns the sum of what the reservations of the kind {@code owner} hold. */
+  AtomicLong getOwnerCounter(String owner) {
+    AtomicLong counter = usedByOwner.get(owner);
+    return counter != null ? counter : usedByOwner.computeIfAbsent(owner, key -> new AtomicLong());
   }
 
   private boolean canAdd(long previousAmount, long amount) {
