@@ -48,6 +48,7 @@ final class ConnectionPool {
   private final Clock clock;
   private final ProviderBudgets budgets;
   private final Endpoint.Origin origin;
+  private final Runnable onDequeued;
   private final long idleTimeoutNs;
   private final ArrayDeque<PooledConnection> idleConnections = new ArrayDeque<>();
   private final ConnectionWaiters waiters = new ConnectionWaiters();
@@ -70,8 +71,16 @@ final class ConnectionPool {
 
   private long nextPreconnectNs = Long.MIN_VALUE;
 
+  /**
+   * @param onDequeued runs when a waiter other than the last one gets a connection
+   */
   ConnectionPool(
-      ProviderDialer dialer, Clock clock, Endpoint.Origin origin, ProviderBudgets budgets) {
+      ProviderDialer dialer,
+      Clock clock,
+      Endpoint.Origin origin,
+      ProviderBudgets budgets,
+      Runnable onDequeued) {
+    this.onDequeued = onDequeued;
     this.budgets = budgets;
     this.dialer = dialer;
     this.origin = origin;
@@ -158,6 +167,9 @@ final class ConnectionPool {
     for (Waiter waiter; (waiter = findNextWaiter()) != null; ) {
       waiters.remove(waiter);
       if (tryAssign(connection, waiter)) {
+        if (waiters.size() > 0) {
+          onDequeued.run();
+        }
         return true;
       }
       preconnectEndNs = clock.getMonotonicNs() + PRECONNECT_NS;

@@ -63,6 +63,7 @@ public final class HttpProviderGateway implements ProviderGateway {
   private final ProviderDialer dialer;
   private final long evictionTimerId;
   private final Map<Endpoint.Origin, ConnectionPool> pools = new HashMap<>();
+  private long dequeuedCallCount;
   private long nextCleanupWarningNs = Long.MIN_VALUE;
 
   public HttpProviderGateway(Context context, ConnectorRegistry registry, Clock clock) {
@@ -121,6 +122,11 @@ public final class HttpProviderGateway implements ProviderGateway {
   }
 
   @Override
+  public long getDequeuedCallCount() {
+    return dequeuedCallCount;
+  }
+
+  @Override
   public CredentialStatus getCredentialStatus(ProviderDefinition provider, String account) {
     return Resolvers.usesResolver(provider, account) && !isUnresolvable(provider, account)
         ? budgets.tokens.getStatus(ResolverSettings.of(provider), account, clock)
@@ -172,9 +178,11 @@ public final class HttpProviderGateway implements ProviderGateway {
       context.runOnContext(ignored -> onEvidence.accept(refusal));
       return;
     }
-    ConnectionPool pool =
-        pools.computeIfAbsent(
-            endpoint.origin(), origin -> new ConnectionPool(dialer, clock, origin, budgets));
+    ConnectionPool pool = pools.get(endpoint.origin());
+    if (pool == null) {
+      pool = new ConnectionPool(dialer, clock, endpoint.origin(), budgets, () -> dequeuedCallCount++);
+      pools.put(endpoint.origin(), pool);
+    }
     new ActiveCall(
             context.nettyEventLoop(),
             clock,

@@ -9,6 +9,9 @@ public interface PartitionThread extends Executor {
   @Override
   void execute(Runnable task);
 
+  /** Like {@link #execute}, but {@code task} precedes the tasks that were queued by that method. */
+  void executeFirst(Runnable task);
+
   /** Returns the event loop's context, the same object for all partitions that share it. */
   Context getContext();
 }

@@ -44,6 +44,11 @@ public interface ProviderGateway {
     return 0;
   }
 
+  /** Returns how many calls have got a connection after a wait, while further ones waited. */
+  default long getDequeuedCallCount() {
+    return 0;
+  }
+
   /** Whether this node has the secrets of {@code fingerprint}, which may be replaced ones. */
   default boolean hasSecrets(ProviderDefinition provider, String account, long fingerprint) {
     return true;

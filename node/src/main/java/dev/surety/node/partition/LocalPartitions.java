@@ -275,12 +275,18 @@ public final class LocalPartitions implements LocalLeaders {
       }
 
       @Override
+      public long getDequeuedCallCount() {
+        return providers.getDequeuedCallCount();
+      }
+
+      @Override
       public void startCall(ProviderCall call, Consumer<Evidence> onEvidence) {
         openCallCount.increment();
         providers.startCall(
             call,
             evidence ->
-                thread.execute(
+                // Behind the results of workers, the call would hold its permit for much longer.
+                thread.executeFirst(
                     () -> {
                       try {
                         onEvidence.accept(evidence);

@@ -1,6 +1,7 @@
 package dev.surety.node.partition;
 
 import dev.surety.core.port.Clock;
+import dev.surety.core.port.ProviderGateway;
 import dev.surety.node.PartitionThread;
 import io.netty.channel.EventLoop;
 import io.vertx.core.Context;
@@ -25,6 +26,9 @@ final class PartitionLoop implements PartitionThread {
   /** Other partitions and the loop's sockets get their turn after this long. */
   private static final long MAX_BURST_NS = TimeUnit.MILLISECONDS.toNanos(5);
 
+  /** Calls that wait for a connection delay a burst by at most this, or the last burst's time. */
+  private static final long MAX_YIELD_NS = TimeUnit.MILLISECONDS.toNanos(10);
+
   /** A wake-up may be this late, which saves resetting the timer after most bursts. */
   private static final long TIMER_SLACK_NS = TimeUnit.MICROSECONDS.toNanos(500);
 
@@ -34,11 +38,15 @@ final class PartitionLoop implements PartitionThread {
   private final LongSupplier runPending;
   private final Consumer<Throwable> onFailure;
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+  private final Queue<Runnable> firstTasks = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean burstScheduled = new AtomicBoolean();
   private final AtomicLong busyNs = new AtomicLong();
   private final Runnable burst;
   private @Nullable Future<?> timer;
   private long timerDueNs = Long.MAX_VALUE;
+  private LongSupplier getDequeuedCallCount = () -> 0;
+  private long lastDequeuedCallCount;
+  private long yieldEndNs = Long.MIN_VALUE;
 
   /**
    * @param runPending returns the monotonic time at which it must run again
@@ -61,6 +69,17 @@ final class PartitionLoop implements PartitionThread {
   }
 
   @Override
+  public void executeFirst(Runnable task) {
+    firstTasks.add(task);
+    requestBurst();
+  }
+
+  /** Must precede the first task. {@code providers} has to belong to the same event loop. */
+  void shareLoopWith(ProviderGateway providers) {
+    getDequeuedCallCount = providers::getDequeuedCallCount;
+  }
+
+  @Override
   public Context getContext() {
     return context;
   }
@@ -80,14 +99,22 @@ final class PartitionLoop implements PartitionThread {
         eventLoop.execute(burst);
       } catch (RejectedExecutionException e) {
         tasks.clear(); // The node is closed.
+        firstTasks.clear();
       }
     }
   }
 
   private void runBurst() {
     long startNs = clock.getMonotonicNs();
+    if (shouldYield(startNs)) {
+      eventLoop.schedule(burst, 0, TimeUnit.NANOSECONDS);
+      return;
+    }
     long wakeNs = 0;
     try {
+      for (Runnable task; (task = firstTasks.poll()) != null; ) {
+        task.run();
+      }
       for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
         task.run();
         if (clock.getMonotonicNs() - startNs >= MAX_BURST_NS) {
@@ -101,13 +128,27 @@ final class PartitionLoop implements PartitionThread {
     burstScheduled.set(false);
     long endNs = clock.getMonotonicNs();
     busyNs.addAndGet(endNs - startNs);
+    yieldEndNs = endNs + Math.min(endNs - startNs, MAX_YIELD_NS);
     long delayNs = wakeNs - endNs;
-    if (delayNs > 0 && tasks.isEmpty()) {
+    if (delayNs > 0 && tasks.isEmpty() && firstTasks.isEmpty()) {
       setTimer(wakeNs, delayNs);
     } else if (!eventLoop.isShuttingDown() && burstScheduled.compareAndSet(false, true)) {
       // Netty polls its sockets before a scheduled task, but not before an executed one.
       eventLoop.schedule(burst, 0, TimeUnit.NANOSECONDS);
     }
+  }
+
+  /**
+   * A connection carries one call for each poll of the sockets. So the loop polls again while that
+   * serves calls that wait for a connection, or calls would fall behind commits, use up the
+   * permits, and each need a command of their own. See journal/effect-cost.md.
+   */
+  private boolean shouldYield(long nowNs) {
+    long previousCount = lastDequeuedCallCount;
+    lastDequeuedCallCount = getDequeuedCallCount.getAsLong();
+    return lastDequeuedCallCount != previousCount
+        && nowNs < yieldEndNs
+        && !eventLoop.isShuttingDown();
   }
 
   private void setTimer(long wakeNs, long delayNs) {

@@ -52,7 +52,9 @@ final class PartitionRuntime {
     this.failures = failures;
     this.onConfiguration = onConfiguration;
     this.loop = new PartitionLoop(context, clock, this::runPending, this::handleFailure);
-    this.partition = new Partition(index, new MemoryStore(), createPorts.apply(loop), settings);
+    PartitionPorts ports = createPorts.apply(loop);
+    loop.shareLoopWith(ports.providers());
+    this.partition = new Partition(index, new MemoryStore(), ports, settings);
   }
 
   /** Thread-safe, and possibly stale. */
