@@ -37,7 +37,11 @@ import org.jspecify.annotations.Nullable;
 /** Opens the TCP and TLS connections of one event loop, and is confined to it. */
 final class ProviderDialer {
   private static final int CONNECT_TIMEOUT_MS = 5_000;
-  private static final int BACKOFF_FACTOR = 128;
+
+  /** A busy loop takes several short turns for its sockets between two long ones. */
+  private static final int BACKOFF_TURN_COUNT = 8;
+
+  private static final int BACKOFF_FACTOR = 64;
   private static final long MAX_BACKOFF_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private record TlsSettings(String trustedPem, SslProvider provider) {}
@@ -101,15 +105,18 @@ final class ProviderDialer {
   }
 
   /** Runs {@code task} after a multiple of the loop's queueing delay, so at once if it is idle. */
-  @SuppressWarnings("FutureReturnValueIgnored") // Nothing cancels or awaits the task.
   void runAfterBackoff(Runnable task) {
-    long startNs = System.nanoTime();
-    Runnable scheduleTask =
-        () -> {
-          long backoffNs = Math.min(BACKOFF_FACTOR * (System.nanoTime() - startNs), MAX_BACKOFF_NS);
-          eventLoop.schedule(task, backoffNs, TimeUnit.NANOSECONDS);
-        };
-    eventLoop.schedule(scheduleTask, 0, TimeUnit.NANOSECONDS);
+    measureDelay(System.nanoTime(), BACKOFF_TURN_COUNT, task);
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // Nothing cancels or awaits the task.
+  private void measureDelay(long startNs, int turnCount, Runnable task) {
+    if (turnCount > 0) {
+      eventLoop.schedule(() -> measureDelay(startNs, turnCount - 1, task), 0, TimeUnit.NANOSECONDS);
+    } else {
+      long backoffNs = Math.min(BACKOFF_FACTOR * (System.nanoTime() - startNs), MAX_BACKOFF_NS);
+      eventLoop.schedule(task, backoffNs, TimeUnit.NANOSECONDS);
+    }
   }
 
   /** Resets every connection, and opens no more. */
