@@ -18,14 +18,14 @@ final class ConnectionWaiters {
   }
 
   void add(Waiter waiter) {
-    waitersByStream
-        .computeIfAbsent(waiter.getStream(), unused -> new ArrayDeque<>(1))
-        .add(waiter);
+    waitersByStream.computeIfAbsent(waiter.getStream(), unused -> new ArrayDeque<>(1)).add(waiter);
     size++;
   }
 
-  /** Returns whether {@code waiter} was waiting. Its stream goes to the end of the round.
-   * Waiters are served and time out in their order, so the search is short. */
+  /**
+   * Returns whether {@code waiter} was waiting. Its stream goes to the end of the round. Waiters
+   * are served and time out in their order, so the search is short.
+   */
   boolean remove(Waiter waiter) {
     Deque<Waiter> waiters = waitersByStream.get(waiter.getStream());
     if (waiters == null || !waiters.remove(waiter)) {

@@ -180,7 +180,8 @@ public final class HttpProviderGateway implements ProviderGateway {
     }
     ConnectionPool pool = pools.get(endpoint.origin());
     if (pool == null) {
-      pool = new ConnectionPool(dialer, clock, endpoint.origin(), budgets, () -> dequeuedCallCount++);
+      pool =
+          new ConnectionPool(dialer, clock, endpoint.origin(), budgets, () -> dequeuedCallCount++);
       pools.put(endpoint.origin(), pool);
     }
     new ActiveCall(

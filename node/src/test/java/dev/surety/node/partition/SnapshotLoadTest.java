@@ -105,7 +105,8 @@ class SnapshotLoadTest implements Replica.Observer {
   private PartitionReplica createReplica(Path directory, PartitionSettings settings) {
     var clock = new SystemClock();
     var ports =
-        new PartitionPorts("a", new LocalProcess(1, _ -> false), clock, null, null, (_, _) -> {}, null);
+        new PartitionPorts(
+            "a", new LocalProcess(1, _ -> false), clock, null, null, (_, _) -> {}, null);
     var runtime =
         new PartitionRuntime(
             0,
