@@ -43,6 +43,7 @@ public final class ArchiveWriter implements AutoCloseable {
   /** Also the lock. */
   private final UploadQueue queue;
 
+  private volatile @Nullable PendingUpload currentUpload;
   private volatile boolean isStopped;
   private volatile boolean isStopRequested;
   private long nextStopCheckNanos = System.nanoTime();
@@ -100,6 +101,12 @@ public final class ArchiveWriter implements AutoCloseable {
     }
   }
 
+  /** Returns for how long the current upload has been attempted, or 0 if there is none. */
+  public long getUploadAgeNanos() {
+    PendingUpload upload = currentUpload;
+    return upload == null ? 0 : Math.max(1, System.nanoTime() - upload.startNanos());
+  }
+
   public long getQueuedBytes() {
     synchronized (queue) {
       return queue.getQueuedBytes();
@@ -112,10 +119,12 @@ public final class ArchiveWriter implements AutoCloseable {
       while (!isStopped) {
         PendingUpload pending = awaitUpload(lastStartNanos);
         lastStartNanos = pending.startNanos();
+        currentUpload = pending;
         Upload upload = sendWithRetries(pending);
         if (upload != null) {
           listener.onUpload(upload);
         }
+        currentUpload = null;
       }
     } catch (InterruptedException _) {
       // The writer is closed.

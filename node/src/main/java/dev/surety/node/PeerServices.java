@@ -7,6 +7,7 @@ public final class PeerServices {
   public static final int EXCHANGE_GOSSIP = 19;
   public static final int PROBE_SENDER = 21;
   public static final int INSTALL_CHANGES = 22;
+  public static final int RELAY_REQUEST = 25;
   public static final int SCRUB_RANGE = 28;
   public static final int PERMITS = 32;
 

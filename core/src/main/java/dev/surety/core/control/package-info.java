@@ -7,8 +7,12 @@
  *
  * <ul>
  *   <li>Its response time is at least 100 ms and four times that of the others ({@code
- *       HealthTracker}). An event loop that is only busy adds nothing to that time. Nor does a wait
+ *       SymptomFinder}). An event loop that is only busy adds nothing to that time. Nor does a wait
  *       for a core, if the node gets half of the others' CPU time and they have none to spare.
+ *   <li>Waits for a core slow its event loops four times as much as those of the others.
+ *   <li>Even its shortest round trips take 25 ms and four times those of the others ({@code
+ *       LinkDelays}), and they were shorter before or its commits are slow too.
+ *   <li>Its uploads to the archive have failed for 3 s, while those of another node succeeded.
  *   <li>Only its heartbeats have reached its followers for 3 s, as when large packets are lost.
  *   <li>Its calls with one account fail or hang while those of another node succeed ({@code
  *       ProviderReach}). If no other node calls that account, the failure counts as the provider's.

@@ -9,9 +9,11 @@ import dev.surety.protocol.Member;
 import dev.surety.protocol.NodeStatus;
 import dev.surety.protocol.ProcessorDefinition;
 import dev.surety.protocol.ReplicaStatus;
+import dev.surety.protocol.UploadSignals;
 import dev.surety.protocol.WorkerStatus;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -31,8 +33,14 @@ class HealthTrackerTest {
           .setConfiguration(ClusterConfiguration.newBuilder().addProcessors(createProcessor(2)))
           .build();
 
+  private static final UploadSignals FAILING_UPLOADS =
+      UploadSignals.newBuilder().setFailing(true).build();
+
   private final HealthTracker tracker = new HealthTracker();
   private Map<String, Integer> workerVersions = Map.of();
+  private final LinkDelays linksOfB = new LinkDelays();
+  private UploadSignals otherUploads = UploadSignals.getDefaultInstance();
+  private int otherWaitMillicores;
   private int syncMs;
 
   /** Each node has 8 cores. */
@@ -179,10 +187,129 @@ class HealthTrackerTest {
     assertThat(tracker.getUnhealthyReasons()).containsOnlyKeys("b");
   }
 
+  @Test
+  void nodeWhoseLinkHasDegradedIsUnhealthyWithinThreeSecondsAndUntilItRecovers() {
+    observeLink(10, /* roundTripMs= */ 1);
+    observeLink(3, /* roundTripMs= */ 51);
+    assertThat(tracker.getUnhealthyReasons()).containsOnlyKeys("b");
+    assertThat(tracker.getUnhealthyReasons().get("b")).contains("network");
+
+    observeLink(600, /* roundTripMs= */ 51);
+    assertThat(tracker.getUnhealthyReasons()).containsOnlyKeys("b");
+
+    observeLink(11, /* roundTripMs= */ 1);
+    assertThat(tracker.isSteady("b", nowNs)).isTrue();
+  }
+
+  @Test
+  void nodeInADistantRegionIsUnhealthyOnlyIfItsCommitsAreSlow() {
+    observeLink(60, /* roundTripMs= */ 51);
+    assertThat(tracker.getUnhealthyReasons()).isEmpty();
+
+    observeCommits(/* stallMsOfB= */ 0, /* otherCommitMs= */ 5);
+    assertThat(tracker.getUnhealthyReasons()).containsOnlyKeys("b");
+  }
+
+  @Test
+  void burstsOfSlowRoundTripsMakeNoNodeUnhealthy() {
+    observeLink(10, /* roundTripMs= */ 1);
+    for (int round = 0; round < 20; round++) {
+      observeLink(1, /* roundTripMs= */ 80);
+      assertThat(tracker.getUnhealthyReasons()).isEmpty();
+      observeLink(1, /* roundTripMs= */ 1);
+    }
+  }
+
+  @Test
+  void slowLinkToOnePeerMakesNoNodeUnhealthy() {
+    observeLink(10, /* roundTripMs= */ 1);
+    for (int index = 0; index < 10; index++) {
+      linksOfB.recordRoundTrip("a", /* peerBootId= */ 1, /* roundTripMs= */ 80);
+    }
+    HealthSignals.Builder signals = HealthSignals.newBuilder();
+    linksOfB.describeLinks(List.of("a", "c"), signals);
+    signalsOfB = signals.build();
+    observeFor(10, "a", "a");
+
+    assertThat(tracker.getUnhealthyReasons()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    // A probe has found a free core, and no commit has ended yet.
+    "200, 3000, 100, true",
+    // The loops are busy, and not starved.
+    "3000, 2000, 100, false",
+    // The loops are nearly idle.
+    "10, 200, 0, false",
+    // All nodes share overloaded cores.
+    "200, 3000, 3000, false"
+  })
+  void findsAStarvedNodeByItsRunQueueWithinASecond(
+      int runMillicores, int waitMillicores, int otherWait, boolean isStarved) {
+    otherWaitMillicores = otherWait;
+    observeFor(1, "a", "a");
+    signalsOfB =
+        HealthSignals.newBuilder()
+            .setLoopRunMillicores(runMillicores)
+            .setLoopWaitMillicores(waitMillicores)
+            .build();
+    observeFor(1.1, "a", "a");
+
+    assertThat(tracker.getUnhealthyReasons().keySet())
+        .isEqualTo(isStarved ? Set.of("b") : Set.of());
+  }
+
+  @Test
+  void nodeThatAloneCannotUploadIsUnhealthy() {
+    otherUploads = UploadSignals.newBuilder().setLastAgeMs(1000).build();
+    signalsOfB = HealthSignals.newBuilder().setUploads(FAILING_UPLOADS).build();
+    observeFor(4, "a", "a");
+    assertThat(tracker.getUnhealthyReasons()).containsOnlyKeys("b");
+    assertThat(tracker.getUnhealthyReasons().get("b")).contains("archive");
+
+    signalsOfB = HealthSignals.getDefaultInstance();
+    observeFor(6, "a", "a");
+    assertThat(tracker.isSteady("b", nowNs)).isTrue();
+  }
+
+  @Test
+  void outageOfTheStoreMakesNoNodeUnhealthy() {
+    signalsOfB = HealthSignals.newBuilder().setUploads(FAILING_UPLOADS).build();
+    // The upload of c hangs, then fails, and succeeds before the next attempt of b.
+    for (int ageMs = 0; ageMs < 5000; ageMs += 1000) {
+      otherUploads = UploadSignals.newBuilder().setLastAgeMs(ageMs).build();
+      observeFor(1, "a", "a");
+      assertThat(tracker.getUnhealthyReasons()).isEmpty();
+    }
+    otherUploads = FAILING_UPLOADS;
+    observeFor(60, "a", "a");
+    assertThat(tracker.getUnhealthyReasons()).isEmpty();
+    otherUploads = UploadSignals.newBuilder().setLastAgeMs(0).build();
+    observeFor(2, "a", "a");
+    assertThat(tracker.getUnhealthyReasons()).isEmpty();
+  }
+
+  /** Takes five round trips a second from b to each of its peers. */
+  private void observeLink(int seconds, int roundTripMs) {
+    List<String> peerIds = List.of("a", "c");
+    for (int index = 0; index < 5 * seconds; index++) {
+      peerIds.forEach(id -> linksOfB.recordRoundTrip(id, /* peerBootId= */ 1, roundTripMs));
+      HealthSignals.Builder signals = HealthSignals.newBuilder();
+      linksOfB.describeLinks(peerIds, signals);
+      signalsOfB = signals.build();
+      observeFor(0.2, "a", "a");
+    }
+  }
+
   private HealthSignals.Builder createSignals(String nodeId) {
     return HealthSignals.newBuilder()
         .setSyncMs(syncMs)
         .setCoreCount(8)
+        .setLinkDelayMs(1)
+        .setLoopRunMillicores(500)
+        .setLoopWaitMillicores(otherWaitMillicores)
+        .setUploads(otherUploads)
         .setUsedMillicores(usedMillicores)
         .mergeFrom(nodeId.equals("b") ? signalsOfB : HealthSignals.getDefaultInstance());
   }
@@ -214,7 +341,7 @@ class HealthTrackerTest {
         .build();
   }
 
-  private void observeFor(int seconds, String leaderIdOfB, String leaderIdOfC) {
+  private void observeFor(double seconds, String leaderIdOfB, String leaderIdOfC) {
     var nodes = new TreeMap<String, NodeStatus>();
     Map.of("b", leaderIdOfB, "c", leaderIdOfC)
         .forEach(

@@ -11,7 +11,8 @@ public enum GrayFault {
   SLOW_FSYNC,
   COLD_RESTART,
   PROVIDER_REFUSAL,
-  PROVIDER_TIMEOUT;
+  PROVIDER_TIMEOUT,
+  LOSSY_LINK;
 
   public boolean affectsOnlyProviderCalls() {
     return this == PROVIDER_REFUSAL || this == PROVIDER_TIMEOUT;

@@ -80,6 +80,13 @@ public final class GrayFaults implements AutoCloseable {
         links.blockProviders();
         Waits.sleep(duration);
       }
+      case LOSSY_LINK -> {
+        peerLinks.setLossy(nodeIndex, true);
+        links.setLossy(true);
+        Waits.sleep(duration);
+        peerLinks.setLossy(nodeIndex, false);
+        links.setLossy(false);
+      }
     }
     links.healLinks();
   }

@@ -26,6 +26,8 @@ final class LinkProxy implements AutoCloseable {
   private final BooleanSupplier repliesBlocked;
   private final Set<Socket> clients = ConcurrentHashMap.newKeySet();
   private final AtomicLong forwardedByteCount = new AtomicLong();
+  private volatile boolean requestsLossy;
+  private volatile boolean repliesLossy;
 
   LinkProxy(
       int port, int targetPort, BooleanSupplier requestsBlocked, BooleanSupplier repliesBlocked)
@@ -40,6 +42,12 @@ final class LinkProxy implements AutoCloseable {
 
   long getForwardedByteCount() {
     return forwardedByteCount.get();
+  }
+
+  /** Selects the directions that are a {@link LossyLink}. */
+  void setLossy(boolean requests, boolean replies) {
+    requestsLossy = requests;
+    repliesLossy = replies;
   }
 
   /** Closes every connection, and drops the bytes that are held. */
@@ -73,8 +81,9 @@ final class LinkProxy implements AutoCloseable {
     waitWhileBlocked(requestsBlocked, client);
     try (client;
         Socket server = new Socket(InetAddress.getLoopbackAddress(), targetPort)) {
-      Thread.startVirtualThread(() -> forwardBytes(server, client, repliesBlocked, client));
-      forwardBytes(client, server, requestsBlocked, client);
+      Thread.startVirtualThread(
+          () -> forwardBytes(server, client, repliesBlocked, () -> repliesLossy, client));
+      forwardBytes(client, server, requestsBlocked, () -> requestsLossy, client);
     } catch (IOException e) {
       // The target is down. Closing the client's connection tells it so.
     } finally {
@@ -82,9 +91,11 @@ final class LinkProxy implements AutoCloseable {
     }
   }
 
-  private void forwardBytes(Socket source, Socket sink, BooleanSupplier blocked, Socket client) {
+  private void forwardBytes(
+      Socket source, Socket sink, BooleanSupplier blocked, BooleanSupplier isLossy, Socket client) {
     byte[] buffer = new byte[16 << 10];
-    try (sink) {
+    try (sink;
+        var link = new LossyLink(sink.getOutputStream(), isLossy)) {
       sink.setTcpNoDelay(true);
       while (true) {
         int length;
@@ -96,7 +107,7 @@ final class LinkProxy implements AutoCloseable {
         if (length < 0 || client.isClosed()) {
           return;
         }
-        sink.getOutputStream().write(buffer, 0, length);
+        link.sendBytes(buffer, length);
         forwardedByteCount.addAndGet(length);
       }
     } catch (IOException e) {

@@ -40,6 +40,12 @@ final class NodeLinks implements AutoCloseable {
     providersBlocked = true;
   }
 
+  /** Sets whether the bytes that the node sends cross a {@link LossyLink}. */
+  void setLossy(boolean isLossy) {
+    clientProxy.setLossy(/* requests= */ false, /* replies= */ isLossy);
+    providerProxy.setLossy(/* requests= */ isLossy, /* replies= */ false);
+  }
+
   void refuseProviderConnections() throws IOException {
     providersBlocked = true;
     providerProxy.close();

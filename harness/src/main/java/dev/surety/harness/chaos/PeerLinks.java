@@ -3,8 +3,9 @@ package dev.surety.harness.chaos;
 import dev.surety.harness.cluster.LocalCluster;
 import dev.surety.harness.cluster.PortRange;
 import java.io.IOException;
-import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -13,7 +14,7 @@ final class PeerLinks implements AutoCloseable {
   private record Direction(int from, int to) {}
 
   private final int nodeCount;
-  private final List<LinkProxy> proxies = new ArrayList<>();
+  private final Map<Direction, LinkProxy> proxies = new HashMap<>();
   private final Set<Direction> blocked = ConcurrentHashMap.newKeySet();
 
   /** Routes the peer traffic of a cluster that has not started through the proxies. */
@@ -27,7 +28,8 @@ final class PeerLinks implements AutoCloseable {
         if (to != from) {
           var forward = new Direction(from, to);
           var backward = new Direction(to, from);
-          proxies.add(
+          proxies.put(
+              forward,
               new LinkProxy(
                   peerPorts[to],
                   ports.getPeerPort(to),
@@ -55,6 +57,13 @@ final class PeerLinks implements AutoCloseable {
     }
   }
 
+  /** Sets whether the bytes that {@code node} sends to its peers cross a {@link LossyLink}. */
+  void setLossy(int node, boolean isLossy) {
+    proxies.forEach(
+        (dialed, proxy) ->
+            proxy.setLossy(isLossy && dialed.from() == node, isLossy && dialed.to() == node));
+  }
+
   /** Blocks both directions between {@code nodes} and all others. */
   void isolateNodes(List<Integer> nodes) {
     for (int peer = 0; peer < nodeCount; peer++) {
@@ -72,7 +81,7 @@ final class PeerLinks implements AutoCloseable {
    */
   void healLinks(boolean reset) throws IOException {
     if (reset) {
-      for (LinkProxy proxy : proxies) {
+      for (LinkProxy proxy : proxies.values()) {
         proxy.resetConnections();
       }
     }
@@ -80,12 +89,12 @@ final class PeerLinks implements AutoCloseable {
   }
 
   long getForwardedByteCount() {
-    return proxies.stream().mapToLong(LinkProxy::getForwardedByteCount).sum();
+    return proxies.values().stream().mapToLong(LinkProxy::getForwardedByteCount).sum();
   }
 
   @Override
   public void close() throws IOException {
-    for (LinkProxy proxy : proxies) {
+    for (LinkProxy proxy : proxies.values()) {
       proxy.close();
     }
   }

@@ -17,7 +17,9 @@ import dev.surety.protocol.ArchiveSettings;
 import dev.surety.protocol.ClusterConfiguration;
 import dev.surety.protocol.ClusterMetadata;
 import dev.surety.protocol.GroupProgress;
+import dev.surety.protocol.NodeStatus;
 import dev.surety.protocol.ReplicaStatus;
+import dev.surety.protocol.UploadSignals;
 import dev.surety.raft.ReplicatedLog;
 import java.io.IOException;
 import java.time.Duration;
@@ -103,7 +105,10 @@ public final class ArchiveAgent implements AutoCloseable {
     disableRecorder = new DisableRecorder(metadata, executor);
   }
 
-  public void start(Consumer<@Nullable ArchiveProgress> onProgress, Runnable requestGossip) {
+  public void start(
+      Consumer<@Nullable ArchiveProgress> onProgress,
+      Consumer<@Nullable UploadSignals> onSignals,
+      Runnable requestGossip) {
     metadata.addListener(
         next -> {
           if (next.getArchive().getHistoryNumber() == 0 && next.getVersion() > 0) {
@@ -113,7 +118,7 @@ public final class ArchiveAgent implements AutoCloseable {
               && !isStarted.getAndSet(true)) {
             var _ =
                 thread.scheduleWithFixedDelay(
-                    () -> runPassOrFail(onProgress, requestGossip),
+                    () -> runPassOrFail(onProgress, onSignals, requestGossip),
                     0,
                     PASS_INTERVAL.toNanos(),
                     TimeUnit.NANOSECONDS);
@@ -161,7 +166,9 @@ public final class ArchiveAgent implements AutoCloseable {
   }
 
   private void runPassOrFail(
-      Consumer<@Nullable ArchiveProgress> onProgress, Runnable requestGossip) {
+      Consumer<@Nullable ArchiveProgress> onProgress,
+      Consumer<@Nullable UploadSignals> onSignals,
+      Runnable requestGossip) {
     try {
       boolean isDraining = isClosing;
       ArchiveProgress progress = runPass();
@@ -169,6 +176,7 @@ public final class ArchiveAgent implements AutoCloseable {
         drained.complete(true);
       }
       onProgress.accept(progress);
+      onSignals.accept(enabled == null ? null : enabled.describeUploads());
       GroupProgress own = progress == null ? null : progress.getGroupsMap().get(Groups.METADATA);
       if (own != null && own.getArchivedVersion() != gossipedVersion) {
         gossipedVersion = own.getArchivedVersion();
@@ -247,11 +255,16 @@ public final class ArchiveAgent implements AutoCloseable {
         }
       }
       checkFence(historyNumber);
-      ArchiveStatus status = ArchiveStatus.mergeStatuses(current, view.listReachable());
+      List<NodeStatus> nodes = view.listReachable();
+      ArchiveStatus status = ArchiveStatus.mergeStatuses(current, nodes);
       status.groups().forEach((group, progress) -> reportedLagsMs.put(group, progress.getLagMs()));
       startReads(current);
       if (session != null) {
         uploadEntries(session, current.getConfiguration());
+        if (uploaders.values().stream().anyMatch(GroupUploader::hasFailedCheck)
+            || nodes.stream().anyMatch(node -> node.getSignals().getUploads().getFailing())) {
+          session.probeStore();
+        }
       }
       if (uploaders.containsKey(Groups.METADATA)) {
         controller.runPending(
@@ -349,6 +362,12 @@ public final class ArchiveAgent implements AutoCloseable {
       if (isRequested) {
         joined.getWriter().requestUpload();
       }
+    }
+
+    UploadSignals describeUploads() {
+      return session != null
+          ? session.describeUploads()
+          : UploadSignals.newBuilder().setFailing(joinTask.getFailure() != null).build();
     }
 
     private ArchiveProgress describeProgress() {

@@ -12,6 +12,7 @@ import dev.surety.archive.proto.Run;
 import dev.surety.core.leader.ArchiveBarrier;
 import dev.surety.core.metadata.Groups;
 import dev.surety.core.port.Clock;
+import dev.surety.protocol.UploadSignals;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -23,6 +24,8 @@ final class ArchiveSession implements ArchiveWriter.Listener, AutoCloseable {
 
   /** A longer upload leaves less of its lease than the 1.5 s with which a request starts. */
   private static final long MAX_UPLOAD_NS = ArchiveBarrier.UPLOAD_LEASE_NS - 1_500_000_000L;
+
+  private static final long PROBE_INTERVAL_NS = 1_000_000_000L;
 
   /**
    * The completed uploads.
@@ -38,6 +41,7 @@ final class ArchiveSession implements ArchiveWriter.Listener, AutoCloseable {
   private final Clock clock;
   private final ArchiveWriter writer;
   private volatile Uploads uploads = new Uploads(0, 0, Long.MIN_VALUE, Map.of());
+  private volatile long lastEndNs;
   private volatile String error = "";
   private volatile @Nullable ArchiveException fence;
 
@@ -82,6 +86,27 @@ final class ArchiveSession implements ArchiveWriter.Listener, AutoCloseable {
     return error;
   }
 
+  /**
+   * Has an upload show whether this node reaches the store, unless one has ended within a second.
+   * The writer repeats a failed upload until it succeeds, also on a node without leaders.
+   */
+  void probeStore() {
+    if (writer.getUploadAgeNanos() == 0
+        && (uploads.count() == 0 || clock.getMonotonicNs() - lastEndNs >= PROBE_INTERVAL_NS)) {
+      writer.requestUpload();
+    }
+  }
+
+  UploadSignals describeUploads() {
+    UploadSignals.Builder signals =
+        UploadSignals.newBuilder()
+            .setFailing(!error.isEmpty() || writer.getUploadAgeNanos() >= MAX_UPLOAD_NS);
+    if (uploads.count() > 0) {
+      signals.setLastAgeMs(NANOSECONDS.toMillis(clock.getMonotonicNs() - lastEndNs));
+    }
+    return signals.build();
+  }
+
   @Nullable ArchiveException getFence() {
     return fence;
   }
@@ -90,6 +115,7 @@ final class ArchiveSession implements ArchiveWriter.Listener, AutoCloseable {
   public void onUpload(Upload upload) {
     // In this order, a pause between the two readings makes the start earlier.
     long startNs = clock.getMonotonicNs() - (System.nanoTime() - upload.startNanos());
+    lastEndNs = clock.getMonotonicNs();
     Uploads previous = uploads;
     uploads =
         new Uploads(

@@ -202,6 +202,10 @@ final class GroupUploader {
     return archivedIndex < status.getAppliedIndex();
   }
 
+  boolean hasFailedCheck() {
+    return nextIndex == 0 && checkTask.getFailure() != null;
+  }
+
   String getError() {
     return nextIndex == 0 ? checkTask.getError() : baseTask.getError() + erasures.getError();
   }

@@ -108,6 +108,28 @@ public final class ClusterView {
     return leader == null ? null : leader.nodeId();
   }
 
+  /**
+   * Returns a node that reaches the leader of {@code partition} while this node does not, or null.
+   * A node of a release without {@code core_count} does not relay.
+   */
+  public @Nullable String findRelayId(int partition) {
+    if (leaders.containsKey(partition)) {
+      return null;
+    }
+    for (NodeStatus node : listReachable()) {
+      ReplicaStatus replica = ObservedStatus.findReplica(node, partition);
+      if (replica != null
+          && !node.getNodeId().equals(nodeId)
+          && !isReachable.test(replica.getLeaderId())
+          && node.getSignals().containsRoundTripMs(replica.getLeaderId())
+          && node.getSignals().getCoreCount() > 0
+          && sharesHistory(node)) {
+        return node.getNodeId();
+      }
+    }
+    return null;
+  }
+
   /** Returns the newest configuration version that the partition is known to have committed. */
   long getConfigurationVersion(int partition) {
     return configurationVersions.getOrDefault(partition, 0L);

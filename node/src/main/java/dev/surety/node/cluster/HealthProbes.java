@@ -1,10 +1,13 @@
 package dev.surety.node.cluster;
 
+import dev.surety.core.control.LinkDelays;
 import dev.surety.node.partition.EventLoops;
 import dev.surety.node.permit.PermitService;
 import dev.surety.protocol.AccountCalls;
 import dev.surety.protocol.AccountId;
 import dev.surety.protocol.HealthSignals;
+import dev.surety.protocol.NodeStatus;
+import dev.surety.protocol.UploadSignals;
 import dev.surety.raft.node.RaftNode;
 import io.vertx.core.Context;
 import java.lang.management.ManagementFactory;
@@ -12,9 +15,11 @@ import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Measures this node's {@link HealthSignals}. Thread-safe. */
 public final class HealthProbes {
@@ -35,13 +40,17 @@ public final class HealthProbes {
   private final Map<String, DelayMeter> roundTrips = new ConcurrentHashMap<>();
   private final DelayMeter stalls = new DelayMeter();
   private final DelayMeter syncs = new DelayMeter();
+  private final LinkDelays links = new LinkDelays();
   private final CpuMeter cpu = new CpuMeter();
   private final PollMeter polls;
+  private final RunQueueMeter runQueue;
+  private volatile @Nullable UploadSignals uploads;
   private int loopIndex;
 
   /** {@code interval} is the time between two calls of {@link #takeSamples}. */
   public HealthProbes(
       ClusterView view, RaftNode raft, PermitService permits, EventLoops loops, Duration interval) {
+    runQueue = new RunQueueMeter(loops);
     polls = new PollMeter(loops, interval);
     this.view = view;
     this.raft = raft;
@@ -50,25 +59,32 @@ public final class HealthProbes {
   }
 
   /**
-   * Samples the CPU, the log, the event loops, and {@code replies} to the requests that were just
-   * sent.
+   * Samples the CPU, the log, the event loops, and {@code replies} to the requests that were sent
+   * since {@code sendStartNs}.
    */
-  public synchronized void takeSamples(Map<String, CompletableFuture<byte[]>> replies) {
+  public synchronized void takeSamples(
+      Map<String, CompletableFuture<byte[]>> replies, long sendStartNs) {
     long startNs = System.nanoTime();
     LongSupplier getElapsedNs = () -> System.nanoTime() - startNs;
     replies.forEach(
-        (peerId, reply) ->
-            addSample(
-                roundTrips.computeIfAbsent(peerId, _ -> new DelayMeter()), reply, getElapsedNs));
+        (peerId, reply) -> {
+          addSample(roundTrips.computeIfAbsent(peerId, _ -> new DelayMeter()), reply, getElapsedNs);
+          reply.thenRun(() -> recordRoundTrip(peerId, System.nanoTime() - sendStartNs));
+        });
     // A node that returns is not slow for having been away.
     roundTrips.keySet().removeIf(peerId -> view.getStatus(peerId) == null);
     cpu.takeSample();
+    runQueue.takeSample();
     polls.probeLoops();
     syncs.addSample(raft.getSyncTime()::toNanos);
     loopIndex = (loopIndex + 1) % EventLoops.getThreadCount(loops.primary().size());
     probeLoop(
         (loopIndex % 2 == 0 ? loops.primary() : loops.standby()).get(loopIndex / 2).context(),
         getElapsedNs);
+  }
+
+  public void setUploadSignals(@Nullable UploadSignals signals) {
+    uploads = signals;
   }
 
   HealthSignals getSignals() {
@@ -93,7 +109,17 @@ public final class HealthProbes {
                 raft.hasStalledWithin(peerId, STALL_RETENTION)
                     ? STALLED_ROUND_TRIP_MS
                     : meter.getDelayMs()));
+    Optional.ofNullable(uploads).ifPresent(signals::setUploads);
+    runQueue.describeLoops(signals);
+    links.describeLinks(roundTrips.keySet(), signals);
     return signals.build();
+  }
+
+  private void recordRoundTrip(String peerId, long roundTripNs) {
+    NodeStatus peer = view.getStatus(peerId);
+    if (peer != null) {
+      links.recordRoundTrip(peerId, peer.getBootId(), (int) (roundTripNs / 1_000_000));
+    }
   }
 
   private void probeLoop(Context loop, LongSupplier getElapsedNs) {

@@ -114,7 +114,7 @@ final class Forwarder {
             });
   }
 
-  private static PartitionResponse createFailure(String leaderId) {
+  static PartitionResponse createFailure(String leaderId) {
     return Responses.createError(
         ErrorCode.ERROR_CODE_UNAVAILABLE,
         "Node '" + leaderId + "' did not answer; the request may or may not have taken effect");

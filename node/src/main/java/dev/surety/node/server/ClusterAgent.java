@@ -48,6 +48,7 @@ import dev.surety.node.recovery.RestoreRecorder;
 import dev.surety.node.recovery.SoleReplicaCheck;
 import dev.surety.node.recovery.UsedRecoveryCounts;
 import dev.surety.node.routing.PartitionRouter;
+import dev.surety.node.routing.RelayRouter;
 import dev.surety.node.storage.DataDirectory;
 import dev.surety.node.storage.DiskMonitor;
 import dev.surety.node.storage.RocksResources;
@@ -241,7 +242,8 @@ public final class ClusterAgent implements AutoCloseable {
             options.createControllerOptions(), view, metadata, replicas, health, restorer);
     var registrations = new RegistrationUpdater(nodeId, view, metadata);
 
-    copy.addListener(next -> partitions.applyMetadata(next, router));
+    var relayRouter = new RelayRouter(router, view::findRelayId, raft.getNetwork());
+    copy.addListener(next -> partitions.applyMetadata(next, relayRouter));
     var restores = new RestoreRecorder(options.getNodeId(), raft, metadata, view);
     copy.addListener(usedCounts::recordCount);
     copy.addListener(restores::applyMetadata);
@@ -295,7 +297,11 @@ public final class ClusterAgent implements AutoCloseable {
     repeatTask(
         gossipThread,
         GOSSIP_INTERVAL,
-        () -> gossiper.sendStatus(health.getLocalStatus(), probes::takeSamples));
+        () -> {
+          NodeStatus status = health.getLocalStatus();
+          long startNs = System.nanoTime();
+          gossiper.sendStatus(status, replies -> probes.takeSamples(replies, startNs));
+        });
     var quorums = new QuorumWatch(view);
     repeatTask(
         gossipThread,
@@ -312,7 +318,7 @@ public final class ClusterAgent implements AutoCloseable {
     repeatTask(controllerThread, ClusterController.INTERVAL, this::runController);
     scrubber.start();
     purger.start(health::setPurged);
-    archive.start(health::setArchiveProgress, this::requestGossip);
+    archive.start(health::setArchiveProgress, probes::setUploadSignals, this::requestGossip);
   }
 
   /**
