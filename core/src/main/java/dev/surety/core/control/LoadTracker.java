@@ -109,7 +109,8 @@ final class LoadTracker {
             LeaderLoad.measureInterval(
                 before.getNode(node.getNodeId()), node, intervalNs, this::getWeight);
     // A penalty that cost a small cluster's node one leader of eight could later cost it all.
-    if (before.getNode(nodeId).getReplicasCount() != after.getNode(nodeId).getReplicasCount()) {
+    // A repair only adds replicas, and work, so the penalty stays.
+    if (before.getNode(nodeId).getReplicasCount() > after.getNode(nodeId).getReplicasCount()) {
       penaltyRule = new LeaderPenalty();
     }
     nodeLoads.clear();

@@ -45,6 +45,23 @@ class SlowMachineTest {
     assertThat(cluster.nodes.keySet()).map(cluster::countLedPartitions).containsOnly(2L);
   }
 
+  @Test
+  void slowMachineKeepsItsPenaltyWhileARepairGivesItReplicas() {
+    ModelCluster cluster = startCluster(6, 24);
+    ModelNode slowNode = cluster.getNode("n0");
+    slowNode.speed = 0.4;
+    cluster.groups.forEach(group -> group.commandsPerSecond = 5000);
+    cluster.runFor(60);
+    int replicaCount = slowNode.replicas.size();
+    assertThat(slowNode.controller.getStatus().getLeaderPenalty()).isPositive();
+
+    cluster.getNode("n1").setFault(NodeFault.KILLED);
+
+    assertThat(cluster.runUntil(60, () -> slowNode.controller.getStatus().getLeaderPenalty() == 0))
+        .isFalse();
+    assertThat(slowNode.replicas).hasSizeGreaterThan(replicaCount);
+  }
+
   private static ModelCluster startCluster(int nodeCount, int partitionCount) {
     var cluster = new ModelCluster(1, nodeCount, 0, partitionCount);
     cluster.runFor(60);
