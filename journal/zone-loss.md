@@ -157,3 +157,7 @@ They do. The unacknowledged appends at the end of the zone phase were under 800 
 | 169 | 3.7, 10.3, 5.5 | 2.2 | 53 |
 
 Four floors are still missed, three of them by a tenth or less. All runs together took 141 core-hours.
+
+## Release 0.5.0 on separate machines
+**The question:** where do the four survivors of six machines spend their time at 42,000 events/s, and do the changes to admission, repair and leader balance let them hold that rate?
+One 32-core machine cannot answer it, for the reasons above. The smallest cluster is that of the final runs above: six machines with 8 cores, four generators, and one each for the mock providers and the store.
