@@ -167,6 +167,8 @@ public enum Rule {
 
   /** The metadata records what each node's file states, and who set each account and provider. */
   CONFIGURATION_ORIGINS(3),
+  /** A partition stores account tables by chunk, and the history of a large change by bucket. */
+  ACCOUNT_CHUNKS(4),
   /** Accounts are in tables. A partition is sent their changes, and stores each under its key. */
   ACCOUNT_TABLES(3),
 

@@ -35,7 +35,8 @@ public final class SortedTables {
   /** A null entry removes the key. */
   private record Change(String key, @Nullable TableEntry entry) {}
 
-  private interface DifferenceVisitor<T> {
+  /** Receives two unequal items with the same key, of which one can be absent. */
+  public interface DifferenceVisitor<T> {
     void visitPair(@Nullable T old, @Nullable T next);
   }
 
@@ -144,10 +145,9 @@ public final class SortedTables {
   public static TableChanges listChanges(SortedTable base, SortedTable next) {
     List<TableEntry> oldEntries = new ArrayList<>();
     List<TableEntry> newEntries = new ArrayList<>();
-    visitDifferences(
-        base.getChunksList(),
-        next.getChunksList(),
-        SortedTables::getFirstKey,
+    visitChangedChunks(
+        base,
+        next,
         (old, chunk) -> {
           oldEntries.addAll(old == null ? List.of() : old.getEntriesList());
           newEntries.addAll(chunk == null ? List.of() : chunk.getEntriesList());
@@ -165,6 +165,25 @@ public final class SortedTables {
           }
         });
     return changes.build();
+  }
+
+  /** Pairs the chunks of two tables by their first keys, and visits the pairs that differ. */
+  public static void visitChangedChunks(
+      SortedTable base, SortedTable next, DifferenceVisitor<TableChunk> visitor) {
+    visitDifferences(
+        base.getChunksList(), next.getChunksList(), SortedTables::getFirstKey, visitor);
+  }
+
+  /** Returns the table that consists of {@code chunks}, which can be in any order. */
+  public static SortedTable joinChunks(Stream<TableChunk> chunks, long digest) {
+    return SortedTable.newBuilder()
+        .addAllChunks(
+            chunks
+                .map(SortedTables::internChunk)
+                .sorted(Comparator.comparing(SortedTables::getFirstKey))
+                .toList())
+        .setDigest(digest)
+        .build();
   }
 
   /** Pairs the items of two sorted lists by key, and visits the pairs that are not equal. */
@@ -213,7 +232,7 @@ public final class SortedTables {
    */
   public static SortedTable decodeDelta(SortedTable base, SortedTable encoded) {
     if (!encoded.hasDelta()) {
-      return internChunks(encoded);
+      return joinChunks(encoded.getChunksList().stream(), encoded.getDigest());
     }
     if (encoded.getDelta().getBaseDigest() != base.getDigest()) {
       throw new DeltaBaseException(
@@ -221,13 +240,6 @@ public final class SortedTables {
               .formatted(encoded.getDelta().getBaseDigest(), base.getDigest()));
     }
     return applyChanges(base, encoded.getDelta());
-  }
-
-  private static SortedTable internChunks(SortedTable table) {
-    return table.toBuilder()
-        .clearChunks()
-        .addAllChunks(table.getChunksList().stream().map(SortedTables::internChunk).toList())
-        .build();
   }
 
   private static TableChunk internChunk(TableChunk chunk) {
@@ -284,7 +296,7 @@ public final class SortedTables {
     return low;
   }
 
-  private static String getFirstKey(TableChunk chunk) {
+  public static String getFirstKey(TableChunk chunk) {
     return chunk.getEntries(0).getKey();
   }
 

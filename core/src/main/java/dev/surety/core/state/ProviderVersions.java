@@ -8,8 +8,8 @@ import dev.surety.protocol.AccountDefinition;
 import dev.surety.protocol.Accounts;
 import dev.surety.protocol.OpenObligation;
 import dev.surety.protocol.ProviderDefinition;
-import java.util.HexFormat;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * The stored versions of providers, to which obligations are pinned. A version omits its accounts,
@@ -44,11 +44,7 @@ public final class ProviderVersions {
     if (old == null) {
       return;
     }
-    for (String account : Accounts.listChangedNames(old, provider)) {
-      state.store.put(
-          createAccountKey(provider.getName(), account, configurationVersion),
-          ProviderDefinition.newBuilder().putAllAccounts(selectAccount(old, account)).build());
-    }
+    FormerAccounts.storeChanges(state, old, provider, configurationVersion);
   }
 
   /** Returns a version that may lack every account except {@code account}. */
@@ -62,17 +58,10 @@ public final class ProviderVersions {
     if (stored.getAccountsVersion() == 0) {
       return stored;
     }
-    var laterChanges =
-        state
-            .store
-            .scan(
-                createAccountKey(name, account, stored.getAccountsVersion() + 1),
-                createAccountKey(name, account, Long.MAX_VALUE),
-                1,
-                ProviderDefinition.parser())
-            .entries();
     ProviderDefinition source =
-        laterChanges.isEmpty() ? state.getCurrentProvider(name) : laterChanges.getFirst().value();
+        Objects.requireNonNullElseGet(
+            FormerAccounts.findFormerAccount(state, name, account, stored.getAccountsVersion()),
+            () -> state.getCurrentProvider(name));
     return stored.toBuilder()
         .clearAccountsVersion()
         .putAllAccounts(selectAccount(source, account))
@@ -93,7 +82,7 @@ public final class ProviderVersions {
             loadVersion(state, obligation.getProvider(), version, account), current, account);
   }
 
-  private static Map<String, AccountDefinition> selectAccount(
+  static Map<String, AccountDefinition> selectAccount(
       ProviderDefinition provider, String account) {
     AccountDefinition definition = Accounts.findAccount(provider, account);
     return definition == null ? Map.of() : Map.of(account, definition);
@@ -101,11 +90,5 @@ public final class ProviderVersions {
 
   public static Key createVersionKey(String name, long version) {
     return Table.PROVIDER_VERSIONS.createKey(version, name.getBytes(UTF_8));
-  }
-
-  private static Key createAccountKey(String provider, String account, long configurationVersion) {
-    return new StreamKeys(provider)
-        .createKey(
-            Table.FORMER_ACCOUNTS, account, HexFormat.of().toHexDigits(configurationVersion));
   }
 }

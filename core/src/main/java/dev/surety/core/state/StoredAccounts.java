@@ -7,22 +7,26 @@ import dev.surety.protocol.Accounts;
 import dev.surety.protocol.ClusterConfiguration;
 import dev.surety.protocol.PartitionHeader;
 import dev.surety.protocol.ProviderDefinition;
+import dev.surety.protocol.Rule;
 import dev.surety.protocol.SortedTable;
 import dev.surety.protocol.SortedTables;
 import dev.surety.protocol.TableChanges;
+import dev.surety.protocol.TableChunk;
 import dev.surety.protocol.TableEntry;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stores each account of the configuration under its own key. The header has the account tables in
- * memory, and is stored without them. A follower that installs its leader's changes updates its
+ * Stores each chunk of the configuration's account tables under its own key, so that a change of
+ * all accounts writes few keys. The header has the tables in memory, and is stored with only their
+ * digests. A follower that installs its leader's changes updates its
  * tables from a log of the last revisions, so it does not read every account again.
  */
 public final class StoredAccounts {
   private static final int LOGGED_REVISION_COUNT = 1024;
   private static final int MAX_LOGGED_BYTES = 64 << 10;
+  private static final int MAX_DELETED_KEY_COUNT = 1024;
 
   private StoredAccounts() {}
 
@@ -30,22 +34,30 @@ public final class StoredAccounts {
   public static void storeChanges(PartitionState state, PartitionHeader.Builder next) {
     List<ProviderDefinition> oldProviders = state.getConfiguration().getProvidersList();
     AccountChanges.Builder revision = AccountChanges.newBuilder();
+    boolean hadChunks = next.getHasAccountChunks();
+    // The entry that raises the feature version has the old one, but no old release applies it.
+    next.setHasAccountChunks(
+        Rule.ACCOUNT_CHUNKS.holdsAt(next.getConfiguration().getFeatureVersion()));
     for (ProviderDefinition provider : next.getConfiguration().getProvidersList()) {
       String name = provider.getName();
-      TableChanges changes =
-          SortedTables.listChanges(
-              Accounts.findTable(oldProviders, name), provider.getAccountTable());
-      if (SortedTables.countChanges(changes) == 0) {
-        continue;
-      }
+      SortedTable oldTable = Accounts.findTable(oldProviders, name);
+      TableChanges changes = SortedTables.listChanges(oldTable, provider.getAccountTable());
       var keys = new StreamKeys(name);
-      for (TableEntry entry : changes.getPutsList()) {
-        state.store.put(createAccountKey(keys, entry.getKey()), entry);
+      if (next.getHasAccountChunks()) {
+        storeChunks(
+            state.store,
+            keys,
+            hadChunks ? oldTable : SortedTable.getDefaultInstance(),
+            provider.getAccountTable());
+      } else {
+        storeEntries(state.store, keys, changes);
       }
-      for (String account : changes.getRemovedKeysList()) {
-        state.store.delete(createAccountKey(keys, account));
+      if (SortedTables.countChanges(changes) > 0) {
+        revision.addProviders(name).addChanges(changes);
       }
-      revision.addProviders(name).addChanges(changes);
+    }
+    if (next.getHasAccountChunks()) {
+      deleteObsoleteEntries(state.store);
     }
     if (revision.getProvidersCount() == 0) {
       return;
@@ -60,16 +72,51 @@ public final class StoredAccounts {
     }
   }
 
+  private static void storeChunks(
+      BufferedStore store, StreamKeys provider, SortedTable stored, SortedTable next) {
+    SortedTables.visitChangedChunks(
+        stored,
+        next,
+        (old, chunk) -> {
+          if (chunk != null) {
+            store.put(createChunkKey(provider, chunk), chunk);
+          } else if (old != null) {
+            store.delete(createChunkKey(provider, old));
+          }
+        });
+  }
+
+  /** The form of feature version 3. */
+  private static void storeEntries(BufferedStore store, StreamKeys keys, TableChanges changes) {
+    for (TableEntry entry : changes.getPutsList()) {
+      store.put(createAccountKey(keys, entry.getKey()), entry);
+    }
+    for (String account : changes.getRemovedKeysList()) {
+      store.delete(createAccountKey(keys, account));
+    }
+  }
+
+  /** Each configuration deletes a part of what {@link #storeEntries} has written. */
+  private static void deleteObsoleteEntries(BufferedStore store) {
+    Key prefix = Table.ACCOUNTS.createKey();
+    store.listKeys(prefix, prefix.getPrefixEnd(), MAX_DELETED_KEY_COUNT).forEach(store::delete);
+  }
+
   /** Returns {@code header} as it is stored. */
   static PartitionHeader removeTables(PartitionHeader header) {
     if (header.getAccountsRevision() == 0) {
       return header;
     }
     PartitionHeader.Builder stored = header.toBuilder();
-    stored
-        .getConfigurationBuilder()
-        .getProvidersBuilderList()
-        .forEach(ProviderDefinition.Builder::clearAccountTable);
+    for (ProviderDefinition.Builder provider :
+        stored.getConfigurationBuilder().getProvidersBuilderList()) {
+      if (header.getHasAccountChunks() && provider.hasAccountTable()) {
+        provider.setAccountTable(
+            SortedTable.newBuilder().setDigest(provider.getAccountTable().getDigest()));
+      } else {
+        provider.clearAccountTable();
+      }
+    }
     return stored.build();
   }
 
@@ -87,11 +134,15 @@ public final class StoredAccounts {
     PartitionHeader.Builder header = stored.toBuilder();
     ClusterConfiguration.Builder configuration = header.getConfigurationBuilder();
     for (ProviderDefinition.Builder provider : configuration.getProvidersBuilderList()) {
-      Accounts.setTable(
-          provider,
-          revisions == null
-              ? scanTable(store, provider.getName())
-              : updateTable(previous, provider.getName(), revisions));
+      SortedTable table;
+      if (revisions != null) {
+        table = updateTable(previous, provider.getName(), revisions);
+      } else if (stored.getHasAccountChunks()) {
+        table = scanChunks(store, provider.getName(), provider.getAccountTable().getDigest());
+      } else {
+        table = scanTable(store, provider.getName());
+      }
+      Accounts.setTable(provider, table);
     }
     return header.build();
   }
@@ -126,6 +177,17 @@ public final class StoredAccounts {
       }
     }
     return table;
+  }
+
+  private static SortedTable scanChunks(BufferedStore store, String provider, long digest) {
+    Key prefix = new StreamKeys(provider).createKey(Table.ACCOUNT_CHUNKS);
+    return SortedTables.joinChunks(
+        store.scanAll(prefix, TableChunk.parser()).stream().map(BufferedStore.Entry::value),
+        digest);
+  }
+
+  private static Key createChunkKey(StreamKeys provider, TableChunk chunk) {
+    return provider.createKey(Table.ACCOUNT_CHUNKS, SortedTables.getFirstKey(chunk), "");
   }
 
   private static SortedTable scanTable(BufferedStore store, String provider) {

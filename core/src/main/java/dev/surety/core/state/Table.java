@@ -13,9 +13,9 @@ import java.util.stream.Stream;
  * store itself uses 'z' for its undo log.
  *
  * <p>Each constant lists the fields of its key, and then its value. A stream is encoded by {@link
- * StreamKeys}, and so is the first field of ACCOUNTS, FORMER_ACCOUNTS, FORMER_BUILDS and
- * CREDENTIALS. The version in FORMER_ACCOUNTS is hexadecimal text, and the numbers in the last two
- * are decimal text.
+ * StreamKeys}, and so is the first field of the tables of accounts, FORMER_BUILDS and CREDENTIALS.
+ * The version of former accounts is hexadecimal text, and the numbers in the last two are decimal
+ * text.
  */
 public enum Table {
   /** One OffsetValue: the index of the last log entry that the store includes. */
@@ -24,8 +24,10 @@ public enum Table {
   HEADER('C', Scope.PARTITION),
   /** Version and provider name to ProviderDefinition. */
   PROVIDER_VERSIONS('P', Scope.PARTITION),
-  /** Provider and account to TableEntry. */
+  /** Provider and account to TableEntry. Obsolete once the header has {@code has_account_chunks}. */
   ACCOUNTS('6', Scope.PARTITION),
+  /** Provider and the chunk's first account to TableChunk. */
+  ACCOUNT_CHUNKS('8', Scope.PARTITION),
   /** Revision number to AccountChanges, for the last revisions. */
   ACCOUNT_REVISIONS('7', Scope.PARTITION),
   /** Processor, version and build id to a ProcessorBuild that has left the header. */
@@ -76,6 +78,11 @@ public enum Table {
    * Provider, account and configuration version to the account's definition before that version.
    */
   FORMER_ACCOUNTS('a', Scope.PARTITION),
+  /**
+   * Provider, hash bucket in decimal and configuration version to the TableChanges that undo that
+   * version in the bucket. A large change has these in place of FORMER_ACCOUNTS.
+   */
+  FORMER_ACCOUNT_BUCKETS('x', Scope.PARTITION),
   /** The streams with a processor that is behind. */
   BEHIND_STREAMS('b', Scope.STREAM),
   /** Stream and offset to PendingCleanup. */

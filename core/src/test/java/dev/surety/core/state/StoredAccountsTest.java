@@ -12,6 +12,7 @@ import dev.surety.protocol.Command;
 import dev.surety.protocol.CommandBatch;
 import dev.surety.protocol.FlushedChanges;
 import dev.surety.protocol.ProviderDefinition;
+import dev.surety.protocol.TableEntry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -35,7 +36,7 @@ class StoredAccountsTest {
   void followerAndRestartedReplicaHaveTheLeadersAccountsAcrossAnUpgrade() {
     var random = new Random(1);
     for (int round = 0; round < 200; round++) {
-      featureVersion = round < 20 ? 2 : 3;
+      featureVersion = round < 20 ? 2 : round < 90 ? 3 : 4;
       // The larger changes are not in the log of revisions, and one removes every account.
       for (int count = round % 50 == 0 ? 3000 : random.nextInt(3); count > 0; count--) {
         putAccount("account-" + random.nextInt(5000), round);
@@ -78,6 +79,62 @@ class StoredAccountsTest {
       assertThat(encoded.getSerializedSize()).isLessThan(256);
       assertThat(installChanges()).isLessThan(1024);
       assertThat(follower.getState().getBaseReadCount() - readCount).isLessThan(20);
+    }
+  }
+
+  @Test
+  void writesFewKeysForAChangeOfAllAccounts() {
+    featureVersion = 4;
+    applyConfiguration(encodeConfiguration());
+    for (int number = 0; number < 2; number++) {
+      for (int index = 0; index < 50_000; index++) {
+        putAccount("account-" + index, number);
+      }
+      long changeCount = leader.getState().store.getChangeCount();
+
+      applyConfiguration(encodeConfiguration());
+
+      assertThat(leader.getState().store.getChangeCount() - changeCount).isLessThan(1500);
+    }
+  }
+
+  @Test
+  void deletesTheKeysOfFeatureVersion3InSeveralSteps() {
+    for (int index = 0; index < 1500; index++) {
+      putAccount("account-" + index, 0);
+    }
+    applyConfiguration(encodeConfiguration());
+    featureVersion = 4;
+
+    for (int expectedCount : List.of(476, 0)) {
+      applyConfiguration(encodeConfiguration());
+      assertThat(leader.getState().store.scanAll(Table.ACCOUNTS.createKey(), TableEntry.parser()))
+          .hasSize(expectedCount);
+    }
+  }
+
+  @Test
+  void pinnedVersionsKeepTheirAccountsAcrossSmallAndLargeChanges() {
+    var random = new Random(1);
+    List<ProviderDefinition> versions = new ArrayList<>();
+    for (int round = 0; round < 30; round++) {
+      featureVersion = round < 5 ? 3 : 4;
+      for (int count = random.nextBoolean() ? 1500 : 400; count > 0; count--) {
+        putAccount("account-" + random.nextInt(4000), round);
+        provider.removeAccounts("account-" + random.nextInt(8000));
+      }
+      applyConfiguration(encodeConfiguration());
+      versions.add(provider.build());
+    }
+
+    for (ProviderDefinition expected : versions) {
+      for (int index = 0; index < 4000; index += 7) {
+        String account = "account-" + index;
+        ProviderDefinition actual =
+            ProviderVersions.loadVersion(leader.getState(), "p", expected.getVersion(), account);
+        assertThat(Accounts.findAccount(actual, account))
+            .isEqualTo(Accounts.findAccount(expected, account));
+      }
     }
   }
 

@@ -16,14 +16,14 @@ class AccountMutantTest extends MutantTest {
             Detector.runTest("core.AccountChangeTest#replacedSettingsHaveTheSourcesAccounts")),
         new Mutant(
             "PIN_FOLLOWS_A_CHANGED_ACCOUNT",
-            "core.state.ProviderVersions",
-            "Accounts.listChangedNames(old, provider)",
-            "Accounts.listChangedNames(provider, provider)",
+            "core.state.FormerAccounts",
+            "Accounts.listChangedNames(old, next)",
+            "Accounts.listChangedNames(next, next)",
             Detector.simulate(WRONG_RESULT)),
         new Mutant(
             "REMOVED_ACCOUNT_STAYS_STORED",
             "core.state.StoredAccounts",
-            "state.store.delete(createAccountKey(keys, account));",
+            "store.delete(createAccountKey(keys, account));",
             "",
             Detector.runTest(
                 "core.state.StoredAccountsTest#followerAndRestartedReplicaHaveTheLeadersAccountsAcrossAnUpgrade")));
