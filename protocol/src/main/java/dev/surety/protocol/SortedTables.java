@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.WeakHashMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,12 @@ public final class SortedTables {
 
   private static final int FIBONACCI_MULTIPLIER = 0x9e3779b9;
   private static final Map<TableChunk, WeakReference<TableChunk>> CHUNKS = new WeakHashMap<>();
+
+  /** The results of large deltas by digest. Each of a node's replicas receives the same delta. */
+  private static final Map<Long, WeakReference<SortedTable>> DECODED_TABLES =
+      new ConcurrentHashMap<>();
+
+  private static final int MIN_SHARED_CHANGE_COUNT = 1024;
 
   /** A null entry removes the key. */
   private record Change(String key, @Nullable TableEntry entry) {}
@@ -122,6 +129,7 @@ public final class SortedTables {
   /** Adds the changed entries to {@code result}, and returns the difference of the digests. */
   private static long mergeChanges(
       List<TableEntry> old, List<Change> changes, List<TableEntry> result) {
+    MessageDigest sha256 = createSha256();
     long digest = 0;
     int index = 0;
     for (Change change : changes) {
@@ -129,11 +137,11 @@ public final class SortedTables {
         result.add(old.get(index++));
       }
       if (!result.isEmpty() && result.getLast().getKey().equals(change.key())) {
-        digest -= computeDigest(result.removeLast());
+        digest -= computeDigest(sha256, result.removeLast());
       }
       TableEntry entry = change.entry();
       if (entry != null) {
-        digest += computeDigest(entry);
+        digest += computeDigest(sha256, entry);
         result.add(entry);
       }
     }
@@ -222,7 +230,10 @@ public final class SortedTables {
 
   /** Returns {@code table} as a delta, which is only good for {@link #decodeDelta}. */
   public static SortedTable encodeDelta(SortedTable base, SortedTable table) {
-    return SortedTable.newBuilder().setDelta(listChanges(base, table)).build();
+    return SortedTable.newBuilder()
+        .setDelta(listChanges(base, table))
+        .setDigest(table.getDigest())
+        .build();
   }
 
   /**
@@ -239,7 +250,19 @@ public final class SortedTables {
           "base_digest: expected %x, actual %x"
               .formatted(encoded.getDelta().getBaseDigest(), base.getDigest()));
     }
-    return applyChanges(base, encoded.getDelta());
+    if (countChanges(encoded.getDelta()) < MIN_SHARED_CHANGE_COUNT) {
+      return applyChanges(base, encoded.getDelta());
+    }
+    // Release 0.4.0 does not state the digest of the result.
+    WeakReference<SortedTable> known =
+        encoded.getDigest() == 0 ? null : DECODED_TABLES.get(encoded.getDigest());
+    SortedTable table = known == null ? null : known.get();
+    if (table == null) {
+      table = applyChanges(base, encoded.getDelta());
+      DECODED_TABLES.values().removeIf(reference -> reference.refersTo(null));
+      DECODED_TABLES.put(table.getDigest(), new WeakReference<>(table));
+    }
+    return table;
   }
 
   private static TableChunk internChunk(TableChunk chunk) {
@@ -313,10 +336,13 @@ public final class SortedTables {
     return TableEntry.newBuilder().setKey(key).setValue(ByteString.copyFrom(bytes)).build();
   }
 
-  private static long computeDigest(TableEntry entry) {
+  private static long computeDigest(MessageDigest sha256, TableEntry entry) {
+    return ByteBuffer.wrap(sha256.digest(entry.toByteArray())).getLong();
+  }
+
+  private static MessageDigest createSha256() {
     try {
-      return ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(entry.toByteArray()))
-          .getLong();
+      return MessageDigest.getInstance("SHA-256");
     } catch (NoSuchAlgorithmException e) {
       throw new IllegalStateException(e);
     }
