@@ -9,6 +9,7 @@ public final class PeerServices {
   public static final int INSTALL_CHANGES = 22;
   public static final int RELAY_REQUEST = 25;
   public static final int SCRUB_RANGE = 28;
+  public static final int FETCH_METADATA = 29;
   public static final int PERMITS = 32;
 
   private PeerServices() {}

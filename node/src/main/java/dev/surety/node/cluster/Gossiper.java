@@ -1,5 +1,6 @@
 package dev.surety.node.cluster;
 
+import dev.surety.core.metadata.MetadataTables;
 import dev.surety.core.metadata.RecoveryHistory;
 import dev.surety.core.metadata.RestoreRules;
 import dev.surety.core.time.ClusterClock;
@@ -20,13 +21,21 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Exchanges statuses and clock readings with every other node, and fetches newer metadata. */
 public final class Gossiper {
   private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(1);
+
+  /** Gossip is encoded and parsed on the thread that carries every heartbeat. */
+  private static final int MAX_INLINE_TABLE_BYTES = 256 << 10;
+
+  private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(5);
+  private static final int FETCHED_BYTES_PER_SECOND = 2 << 20;
 
   private final ClusterOptions options;
   private final PeerNetwork network;
@@ -42,6 +51,12 @@ public final class Gossiper {
   private final Set<String> divergedIds = ConcurrentHashMap.newKeySet();
   private final AtomicBoolean needsWholeMetadata = new AtomicBoolean();
   private final Map<String, String> learnedAddresses = new HashMap<>();
+
+  /** By peer. Fetches run one at a time, so the later ones of a version return nothing. */
+  private final Map<String, CompletableFuture<Void>> fetches = new ConcurrentHashMap<>();
+
+  private final Executor fetchThread = SerialExecutors.createExecutor("metadata-fetch");
+  private final Executor replyThread = SerialExecutors.createExecutor("metadata-reply");
 
   public Gossiper(
       ClusterOptions options,
@@ -59,6 +74,7 @@ public final class Gossiper {
     peerIds.addAll(options.peerAddresses().keySet());
     copy.addListener(this::updateAddresses);
     network.registerControlHandler(PeerServices.EXCHANGE_GOSSIP, this::answerGossip);
+    network.registerHandler(PeerServices.FETCH_METADATA, this::answerFetch);
   }
 
   /** Completes once every peer has replied or failed, and any newer metadata is adopted. */
@@ -82,8 +98,13 @@ public final class Gossiper {
     clock.setMajorityAbandoned(RecoveryHistory.hasAbandonedMajority(copy.get()));
     clock.updateEstimate(isSoleVoter());
     boolean acceptsDeltas = !needsWholeMetadata.getAndSet(false);
-    byte[] request =
-        Gossip.newBuilder().setStatus(status).setAcceptsDeltas(acceptsDeltas).build().toByteArray();
+    Gossip gossip =
+        Gossip.newBuilder()
+            .setStatus(status)
+            .setAcceptsDeltas(acceptsDeltas)
+            .setFetchesMetadata(true)
+            .build();
+    byte[] request = gossip.toByteArray();
     List<CompletableFuture<Void>> exchanges = new ArrayList<>();
     Map<String, CompletableFuture<byte[]>> replies = new HashMap<>();
     Set<String> recipientIds = new HashSet<>(peerIds);
@@ -102,7 +123,7 @@ public final class Gossiper {
                 .thenApply(bytes -> Messages.parseMessage(Gossip.parser(), bytes))
                 .thenCompose(
                     answer ->
-                        readReply(peerId, sentNs, answer)
+                        readReply(peerId, sentNs, gossip, answer)
                             .thenRun(() -> extendLease(peerId, leaseStartNs, answer.getStatus())))
                 .exceptionally(_ -> null));
       }
@@ -122,13 +143,39 @@ public final class Gossiper {
         .anyMatch(placement -> placement.getReplicaIdsList().equals(ownIds));
   }
 
-  private CompletableFuture<Void> readReply(String peerId, long sentNs, Gossip reply) {
+  private CompletableFuture<Void> readReply(String peerId, long sentNs, Gossip request, Gossip reply) {
     if (reply.hasClock()) {
       clock.recordReading(peerId, sentNs, reply.getClock());
     }
     if (reply.hasStatus()) {
       view.recordStatus(reply.getStatus());
     }
+    if (reply.getOmittedMetadataBytes() == 0) {
+      return adoptMetadata(peerId, reply);
+    }
+    Duration timeout =
+        FETCH_TIMEOUT.plusSeconds(reply.getOmittedMetadataBytes() / FETCHED_BYTES_PER_SECOND);
+    return fetches.compute(
+        peerId,
+        (_, running) ->
+            running != null && !running.isDone()
+                ? running
+                : CompletableFuture.runAsync(
+                    () -> fetchMetadata(peerId, request, timeout), fetchThread));
+  }
+
+  /** Blocks until the metadata of {@code peerId} is adopted, if it is still newer. */
+  private void fetchMetadata(String peerId, Gossip gossip, Duration timeout) {
+    Gossip.Builder request = gossip.toBuilder();
+    request.getStatusBuilder().setMetadataVersion(copy.get().getVersion());
+    byte[] reply =
+        network
+            .sendRequest(peerId, PeerServices.FETCH_METADATA, request.build().toByteArray(), timeout)
+            .join();
+    adoptMetadata(peerId, Messages.parseMessage(Gossip.parser(), reply)).join();
+  }
+
+  private CompletableFuture<Void> adoptMetadata(String peerId, Gossip reply) {
     ClusterMetadata metadata;
     try {
       metadata = copy.recentVersions.decodeMetadata(reply.getMetadata());
@@ -168,17 +215,16 @@ public final class Gossiper {
       reply.setStatus(own);
     }
     ClusterMetadata metadata = copy.get();
-    boolean mayHaveDiverged =
-        RestoreRules.getLastSoleStartId(metadata) != sender.getLastSoleStartId()
-            || (sender.hasRecoveryId()
-                && sender.getRecoveryId() != RecoveryHistory.computeHistoryId(metadata));
-    if (mayHaveDiverged || metadata.getVersion() > sender.getMetadataVersion()) {
-      reply.setMetadata(
-          request.getAcceptsDeltas() && !mayHaveDiverged
-              ? copy.recentVersions.encodeMetadata(metadata, sender.getMetadataVersion())
-              : metadata);
+    ClusterMetadata encoded = selectMetadata(metadata, request);
+    if (encoded != null) {
+      int tableBytes = MetadataTables.measureTables(encoded);
+      if (request.getFetchesMetadata() && tableBytes > MAX_INLINE_TABLE_BYTES) {
+        reply.setOmittedMetadataBytes(tableBytes);
+      } else {
+        reply.setMetadata(encoded);
+      }
     }
-    if ((mayHaveDiverged || metadata.getVersion() < sender.getMetadataVersion())
+    if ((mayHaveDiverged(metadata, sender) || metadata.getVersion() < sender.getMetadataVersion())
         && sender.getClusterId().equals(metadata.getConfiguration().getClusterId())) {
       // An old copy of the metadata may name no node that has a newer one.
       peerIds.add(senderId);
@@ -187,6 +233,37 @@ public final class Gossiper {
       unlistedIds.add(senderId);
     }
     return CompletableFuture.completedFuture(reply.build().toByteArray());
+  }
+
+  private CompletableFuture<byte[]> answerFetch(String senderId, byte[] bytes) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          ClusterMetadata encoded =
+              selectMetadata(copy.get(), Messages.parseMessage(Gossip.parser(), bytes));
+          Gossip.Builder reply = Gossip.newBuilder();
+          return (encoded == null ? reply : reply.setMetadata(encoded)).build().toByteArray();
+        },
+        replyThread);
+  }
+
+  /** Returns {@code metadata} encoded for the sender of {@code request}, unless it needs none. */
+  private @Nullable ClusterMetadata selectMetadata(ClusterMetadata metadata, Gossip request) {
+    NodeStatus sender = request.getStatus();
+    if (mayHaveDiverged(metadata, sender)) {
+      return metadata;
+    }
+    if (metadata.getVersion() <= sender.getMetadataVersion()) {
+      return null;
+    }
+    return request.getAcceptsDeltas()
+        ? copy.recentVersions.encodeMetadata(metadata, sender.getMetadataVersion())
+        : metadata;
+  }
+
+  private static boolean mayHaveDiverged(ClusterMetadata metadata, NodeStatus sender) {
+    return RestoreRules.getLastSoleStartId(metadata) != sender.getLastSoleStartId()
+        || (sender.hasRecoveryId()
+            && sender.getRecoveryId() != RecoveryHistory.computeHistoryId(metadata));
   }
 
   /**

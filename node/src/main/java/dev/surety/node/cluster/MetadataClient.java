@@ -18,10 +18,8 @@ import dev.surety.protocol.ReplicaStatus;
 import dev.surety.raft.PeerNetwork;
 import java.time.Duration;
 import java.util.Optional;
-import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +28,6 @@ import org.jspecify.annotations.Nullable;
 public final class MetadataClient implements MetadataService {
   private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(3);
   private static final int COMMAND_BYTES_PER_SECOND = 256 << 10;
-  private static final int MAX_QUEUED_COMMAND_COUNT = 1000;
   private static final long RETRY_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
   private static final Executor AFTER_RETRY_DELAY =
       CompletableFuture.delayedExecutor(25, TimeUnit.MILLISECONDS);
@@ -41,15 +38,8 @@ public final class MetadataClient implements MetadataService {
   private final ReplicaSet replicas;
   private final int startRecoveryCount;
 
-  /** Proposes the received commands in their order. Its thread ends when it is idle. */
-  private final Executor commandThread =
-      new ThreadPoolExecutor(
-          0,
-          1,
-          1,
-          TimeUnit.SECONDS,
-          new ArrayBlockingQueue<>(MAX_QUEUED_COMMAND_COUNT),
-          Thread.ofPlatform().name("metadata-commands").daemon().factory());
+  /** Proposes the received commands in their order. */
+  private final Executor commandThread = SerialExecutors.createExecutor("metadata-commands");
 
   private volatile boolean hasSeenPartitionLeader;
 
