@@ -3,7 +3,50 @@
 **The cores are busy.** At `415c31af`, `deploy-production` resumes 99% of its 50,000 streams in 2.9 s, which is 2.5 times the limit of 1.15 s and 0.55 times release 0.3.0.
 Until 90% have resumed, the cluster's cores are 91% busy, and the tail after that is 4% of the time. So each stream still has to cost less CPU time.
 
-## The latest runs
+## Before the speed work of 0.5.0
+Commit `4039806d`, which has the first fixes of 0.5.0. One run of each job, with no violation.
+
+### `deploy-production`
+On an otherwise idle virtual machine with 32 Intel vCPUs. Milliseconds from the kill. [The limit](#the-limit) is 1,150 at p99, measured on AMD EPYC.
+
+| Phase | Of | Half | 90% | 99% | Last |
+|---|---|---|---|---|---|
+| JVM up | 2 workers | 339 | 423 | | 423 |
+| Accepted by every node | 2 workers | 605 | 662 | | 662 |
+| Appends acknowledged | 50,000 streams | 405 | 634 | 727 | 734 |
+| First effect | 12 partitions | 972 | 1,151 | | 1,153 |
+| Resumed | 12 partitions | 2,971 | 3,176 | | 3,246 |
+| | **50,000 streams** | **2,551** | **2,997** | **3,194** | **3,246** |
+
+Until 90% had resumed, the 12 cores computed for 27.4 s (76%), were in the kernel for 6.0 (17%), waited for the disk for 0.3 and were idle for 2.3 (6%). Threads waited for a core for 50 s.
+The tail is 8% of the time. The slowest 500 streams were at the end of one partition's queue, and none had a held event.
+
+| Threads, until 90% | CPU s | Largest parts, as shares of the nodes' or the workers' samples in another run |
+|---|---|---|
+| Nodes' event loops | 14.7 | Two HTTPS exchanges 26%, applying 11%, results and dispatching 11%, point reads 4% |
+| Nodes' C2 compiler | 2.8 | |
+| Nodes' collector | 2.6 | |
+| Peer network, stores and log | 3.0 | A digest for the scrub 1.2% |
+| Workers' carriers | 4.0 | The state's codec 16% |
+| Workers' C1 compiler, sockets, collector and warm-up | 4.0 | |
+
+The nodes and workers use 36.6 CPU seconds in all. Three quarters of the time would need about 10 fewer.
+
+### `zone-loss`
+Six separate machines with 8 AMD EPYC vCPUs, at 42,000 events/s. Figures are those of the worst of four generators. The limit for the survivors is their idle time: they have to finish what arrives.
+
+| Phase | Append p50, p99, ms | Resume p50, p90, p99, s | Backlog, s | Cores of a survivor without steal: user, kernel, idle | Its event loops: running, waiting for a core |
+|---|---|---|---|---|---|
+| Steady | 23, 192 | | 0.5 | 2.6, 2.1, 3.1 | 1.9, 0.7 |
+| Deploy | 17, 315 | 1.6, 2.7, 3.0 | 0.6 | 2.7, 2.1, 2.9 | 2.0, 0.8 |
+| Zone lost | 152, 16,421 | 1.0, 6.1, 8.9 | 4.9 | 3.8, 2.3, 1.7 | 2.6, 1.9 |
+| Second deploy | 6,297, 38,241 | 7.7, 12.3, 29.7 | 16.4 | 3.7, 1.9, 2.3 | 2.5, 1.6 |
+
+The virtual network's tunnel takes 1.1 of those cores, and the disk 0.1. One survivor's host withheld 2.2 to 2.7 of its cores.
+**The survivors are not out of CPU time.** From 10 to 40 s after the loss they carry the rate, with an append p99 of 120 to 900 ms. They collapse once 16 new replicas catch up at the same time, by applying entries themselves.
+Two merely busy nodes were then accused of not reaching a provider, and the slowest machine got 8 leaders.
+
+## The latest runs of 0.4.0
 The sections below describe `415c31af`. Since then, the default permit limit [grows faster](zone-loss.md#calls-that-lag-commits). Milliseconds, in alternating runs on the same machine type:
 
 | Commit | `resume_p99_ms` | CPU seconds: nodes, workers | 0.3.0 | Ratio | With `--archive` |
