@@ -82,8 +82,7 @@ public final class ProviderVersions {
             loadVersion(state, obligation.getProvider(), version, account), current, account);
   }
 
-  static Map<String, AccountDefinition> selectAccount(
-      ProviderDefinition provider, String account) {
+  static Map<String, AccountDefinition> selectAccount(ProviderDefinition provider, String account) {
     AccountDefinition definition = Accounts.findAccount(provider, account);
     return definition == null ? Map.of() : Map.of(account, definition);
   }

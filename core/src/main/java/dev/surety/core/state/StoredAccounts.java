@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Stores each chunk of the configuration's account tables under its own key, so that a change of
  * all accounts writes few keys. The header has the tables in memory, and is stored with only their
- * digests. A follower that installs its leader's changes updates its
- * tables from a log of the last revisions, so it does not read every account again.
+ * digests. A follower that installs its leader's changes updates its tables from a log of the last
+ * revisions, so it does not read every account again.
  */
 public final class StoredAccounts {
   private static final int LOGGED_REVISION_COUNT = 1024;

@@ -24,7 +24,9 @@ public enum Table {
   HEADER('C', Scope.PARTITION),
   /** Version and provider name to ProviderDefinition. */
   PROVIDER_VERSIONS('P', Scope.PARTITION),
-  /** Provider and account to TableEntry. Obsolete once the header has {@code has_account_chunks}. */
+  /**
+   * Provider and account to TableEntry. Obsolete once the header has {@code has_account_chunks}.
+   */
   ACCOUNTS('6', Scope.PARTITION),
   /** Provider and the chunk's first account to TableChunk. */
   ACCOUNT_CHUNKS('8', Scope.PARTITION),

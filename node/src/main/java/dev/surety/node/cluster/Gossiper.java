@@ -143,7 +143,8 @@ public final class Gossiper {
         .anyMatch(placement -> placement.getReplicaIdsList().equals(ownIds));
   }
 
-  private CompletableFuture<Void> readReply(String peerId, long sentNs, Gossip request, Gossip reply) {
+  private CompletableFuture<Void> readReply(
+      String peerId, long sentNs, Gossip request, Gossip reply) {
     if (reply.hasClock()) {
       clock.recordReading(peerId, sentNs, reply.getClock());
     }
@@ -170,7 +171,8 @@ public final class Gossiper {
     request.getStatusBuilder().setMetadataVersion(copy.get().getVersion());
     byte[] reply =
         network
-            .sendRequest(peerId, PeerServices.FETCH_METADATA, request.build().toByteArray(), timeout)
+            .sendRequest(
+                peerId, PeerServices.FETCH_METADATA, request.build().toByteArray(), timeout)
             .join();
     adoptMetadata(peerId, Messages.parseMessage(Gossip.parser(), reply)).join();
   }
