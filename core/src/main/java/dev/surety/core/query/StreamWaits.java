@@ -18,6 +18,7 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -181,12 +182,22 @@ final class StreamWaits {
 
   private int advanceScans(long endOffset, boolean newestFirst) {
     int cost = 0;
+    long pageOffset = 0;
+    List<StreamRecord> page = List.of();
     while (cost < STEP_RECORD_COUNT / 2 && scans.lowerKey(endOffset) != null) {
       CauseScan scan = (newestFirst ? scans.lowerEntry(endOffset) : scans.firstEntry()).getValue();
-      StreamRecord record =
-          state.log.isTrimmed(keys, scan.nextOffset)
-              ? null
-              : state.log.findStoredRecord(keys, scan.nextOffset);
+      StreamRecord record = null;
+      if (!state.log.isTrimmed(keys, scan.nextOffset)) {
+        if (cost == 0) {
+          pageOffset = scan.nextOffset;
+          page = readPage(pageOffset, endOffset);
+        }
+        long index = scan.nextOffset - pageOffset;
+        record =
+            index >= 0 && index < page.size()
+                ? page.get((int) index)
+                : state.log.findStoredRecord(keys, scan.nextOffset);
+      }
       cost += 1 + (record == null ? 0 : record.getSerializedSize() / RECORD_BYTES);
       if (record == null || CauseScan.lacksCause(record)) {
         List.copyOf(scan.waits)
@@ -198,6 +209,13 @@ final class StreamWaits {
       scans.merge(scan.nextOffset, scan, CauseScan::mergeScans);
     }
     return cost;
+  }
+
+  /** Returns about as many records as half a step takes, if a range scan is the faster read. */
+  private List<StreamRecord> readPage(long offset, long endOffset) {
+    int count = (int) Math.min(STEP_RECORD_COUNT / 2, endOffset - offset);
+    return state.log.scanStoredRecords(
+        keys, offset, count, (long) count * RECORD_BYTES, UnaryOperator.identity());
   }
 
   private void leaveScan(Wait wait) {

@@ -7,6 +7,7 @@ import dev.surety.protocol.StreamRecord;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntSupplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,19 +85,12 @@ public final class StreamLog {
     List<StreamRecord> records = new ArrayList<>();
     var attributes = new PageAttributeEncoder(featureVersion.getAsInt());
     long byteCount = 0;
-    if (count >= MIN_SCAN_RECORD_COUNT) {
-      // From the first offset on, the base store has the stream's records without a gap.
-      requireRetained(keys, offset);
-      Key from = keys.createKey(Table.RECORDS, offset);
-      Key to = keys.createKey(Table.RECORDS, endOffset);
-      for (StreamRecord stored :
-          store.scanWritten(
-              from, to, count, maxBytes, StreamRecord.parser(), attributes::encodeExcess)) {
-        records.add(SeparatePayloads.loadPayload(store, keys, offset + records.size(), stored));
-        byteCount += records.getLast().getSerializedSize();
-        if (byteCount >= maxBytes) {
-          break;
-        }
+    for (StreamRecord stored :
+        scanStoredRecords(keys, offset, count, maxBytes, attributes::encodeExcess)) {
+      records.add(SeparatePayloads.loadPayload(store, keys, offset + records.size(), stored));
+      byteCount += records.getLast().getSerializedSize();
+      if (byteCount >= maxBytes) {
+        break;
       }
     }
     while (records.size() < count && byteCount < maxBytes) {
@@ -107,5 +101,21 @@ public final class StreamLog {
       byteCount += record.getSerializedSize();
     }
     return records;
+  }
+
+  /**
+   * Returns those of the {@code count} records from {@code offset} on that one range scan finds:
+   * none of a short range, and none that is only buffered. Large payloads are not read.
+   */
+  public List<StreamRecord> scanStoredRecords(
+      StreamKeys keys, long offset, int count, long maxBytes, UnaryOperator<StreamRecord> convert) {
+    if (count < MIN_SCAN_RECORD_COUNT) {
+      return List.of();
+    }
+    // From the first offset on, the base store has the stream's records without a gap.
+    requireRetained(keys, offset);
+    Key from = keys.createKey(Table.RECORDS, offset);
+    Key to = keys.createKey(Table.RECORDS, offset + count);
+    return store.scanWritten(from, to, count, maxBytes, StreamRecord.parser(), convert);
   }
 }
