@@ -20,6 +20,7 @@ import dev.surety.core.port.TimeRange;
 import dev.surety.core.port.WorkerLink;
 import dev.surety.core.query.Responses;
 import dev.surety.core.schedule.RefusalTracker;
+import dev.surety.core.state.Table;
 import dev.surety.core.store.BaseStore;
 import dev.surety.core.store.ChangeSet;
 import dev.surety.core.store.MemoryStore;
@@ -154,6 +155,9 @@ final class PartitionFixture
 
   /** Entries that scans of the base store have returned. */
   int scannedEntryCount;
+
+  /** The part of those that is in {@link Table#LANE_HEADS}. */
+  int scannedLaneCount;
 
   /** Permits that were handed out and have not ended. */
   int heldPermitCount;
@@ -688,6 +692,7 @@ final class PartitionFixture
     public List<Entry> scan(byte[] from, byte[] to, int limit, long maxBytes) {
       List<Entry> entries = store.scan(from, to, limit, maxBytes);
       scannedEntryCount += entries.size();
+      scannedLaneCount += from[0] == Table.LANE_HEADS.createKey().getBytes()[0] ? entries.size() : 0;
       return entries;
     }
 

@@ -9,6 +9,7 @@ import dev.surety.core.effect.Step;
 import dev.surety.core.replay.RestoreAttempts;
 import dev.surety.core.replay.RestoreRecords;
 import dev.surety.core.state.CommandResult;
+import dev.surety.core.state.LaneHead;
 import dev.surety.core.state.PartitionState;
 import dev.surety.core.state.ProviderVersions;
 import dev.surety.core.state.StreamWriter;
@@ -35,13 +36,19 @@ public final class EffectApplier {
   private EffectApplier() {}
 
   public static CommandResult applyStartAttempt(StreamWriter stream, StartAttempt command) {
-    LaneEnds lane = stream.state.findLane(stream.keys, command.getProvider(), command.getTarget());
-    if (lane == null || (command.hasOffset() && command.getOffset() != lane.getHeadOffset())) {
-      return CommandResult.STALE;
+    long offset = command.getOffset();
+    if (!command.hasOffset()) {
+      LaneEnds lane =
+          stream.state.findLane(stream.keys, command.getProvider(), command.getTarget());
+      if (lane == null) {
+        return CommandResult.STALE;
+      }
+      offset = lane.getHeadOffset();
     }
-    long offset = lane.getHeadOffset();
-    OpenObligation obligation = stream.state.getOpenObligation(stream.keys, offset);
-    if (obligation.getWithheld()
+    OpenObligation obligation = stream.state.findOpenObligation(stream.keys, offset);
+    if (obligation == null
+        || !LaneHead.isHeadOf(obligation, command.getProvider(), command.getTarget())
+        || obligation.getWithheld()
         || LaneHoldApplier.findHold(stream, command.getProvider(), command.getTarget()) != null
         || obligation.getHistory().getAttemptCount() != command.getExpectedAttemptCount()
         || !obligation.getAccount().equals(command.getAccount())
@@ -70,7 +77,9 @@ public final class EffectApplier {
     if (stream.state.isApplying(Rule.ATTEMPT_BOUNDS)) {
       obligation = recordAttemptBounds(stream, obligation, provider);
     }
-    if (stream.state.isApplying(Rule.CHECKED_PAYLOADS) && !EffectRules.mayHaveEffect(obligation)) {
+    if (stream.state.isApplying(Rule.CHECKED_PAYLOADS)
+        && !obligation.getPayloadFieldsChecked()
+        && !EffectRules.mayHaveEffect(obligation)) {
       obligation = obligation.toBuilder().setPayloadFieldsChecked(true).build();
     }
     if (stream.state.isApplying(Rule.CHECKED_NESTED_FIELDS)

@@ -179,11 +179,12 @@ final class CallRunner {
   /** Returns false if a later command of the same entry has closed the attempt. */
   private boolean sendAttempt(
       Lane lane, CommandResult.AttemptStarted started, Permit permit, long leaseStartNs) {
-    var keys = new StreamKeys(lane.id.stream());
+    StreamKeys keys = state.getKeys(lane.id.stream());
     OpenObligation obligation = state.findOpenObligation(keys, started.offset());
     if (obligation == null) {
       return false;
     }
+    lane.headOffset = started.offset();
     Attempt attempt = obligation.getHistory().getAttemptsList().getLast();
     if (attempt.getNumber() != started.attemptNumber() || !attempt.getOpen()) {
       return false;

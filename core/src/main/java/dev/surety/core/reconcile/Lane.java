@@ -25,6 +25,11 @@ final class Lane {
     }
   }
 
+  static final long UNKNOWN_HEAD_OFFSET = -1;
+
+  /** The last obligation of the lane has settled. */
+  static final long NO_HEAD_OFFSET = -2;
+
   /** An evicted lane loses its backoff, so this bounds the rate of the calls that evictions add. */
   private static final long MIN_CACHED_NS = SECONDS.toNanos(15);
 
@@ -49,6 +54,12 @@ final class Lane {
 
   /** The lane's entry in the index, unless a mark was lost. */
   LaneHead head;
+
+  /**
+   * The offset of the head as of the last mark, or one of the two constants. It saves reading the
+   * lane's ends, and is out of date if a mark was lost.
+   */
+  long headOffset = UNKNOWN_HEAD_OFFSET;
 
   /** When the head was recorded, or its not-before time if that is later. */
   long dueAtMs = Long.MAX_VALUE;

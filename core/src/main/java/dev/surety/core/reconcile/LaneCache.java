@@ -205,8 +205,11 @@ final class LaneCache {
 
   /** Ends one of the lane's commands or calls. */
   void finishOperation(Lane lane) {
-    lane.pendingCount--;
-    markLane(lane);
+    if (--lane.pendingCount == 0 && lane.headOffset == Lane.NO_HEAD_OFFSET) {
+      removeLane(lane);
+    } else {
+      markLane(lane);
+    }
   }
 
   @Nullable Lane pollMarkedLane() {

@@ -70,6 +70,13 @@ final class LaneLoader {
     scheduleRound(0);
   }
 
+  /** Adds the lane of a head that a command has just created, which no rescan has to mark. */
+  Lane addLane(LaneHead head) {
+    Lane lane = lanes.addLane(head);
+    lane.rescanNumber = rescanNumber;
+    return lane;
+  }
+
   /** Returns false if {@code head} is due, is not cached, and the cache has no room for it. */
   boolean tryLoad(LaneHead head, Replacement replacement) {
     Lane lane = lanes.findLane(head);
@@ -81,6 +88,9 @@ final class LaneLoader {
         return false;
       }
       lane = lanes.addLane(head);
+    }
+    if (lane.headOffset == Lane.NO_HEAD_OFFSET) {
+      lane.headOffset = Lane.UNKNOWN_HEAD_OFFSET; // The mark of its new head was lost.
     }
     // The grant of its permit will reconcile an unsent lane.
     boolean awaitsGrant = lane.permitWait != null && head.phase() == LaneHead.Phase.UNSENT;

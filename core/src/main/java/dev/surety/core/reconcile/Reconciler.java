@@ -229,32 +229,35 @@ public final class Reconciler {
     lanes.clear();
   }
 
+  /** Without a permit it leaves no lane behind, since applying the commit adds one. */
   private void startFirstAttempt(String stream, ObligationRequest request, @Nullable Lane cached) {
-    var head =
-        new LaneHead(
+    // Only a queue reads the deadline and the stream's open obligations.
+    var permitRequest =
+        new PermitRequest(
             request.getProvider(),
-            LaneHead.Phase.UNSENT,
             request.getAccount(),
-            0,
             stream,
-            request.getTarget());
-    if (cached == null && !lanes.tryFreeCapacity(head, LaneCache.Replacement.ANY)) {
+            request.getTarget(),
+            PermitRequest.Purpose.SEND,
+            Long.MAX_VALUE,
+            0,
+            0,
+            0);
+    Permit permit =
+        lanes.breakers.isBlocking(permitRequest)
+            ? null
+            : context.ports().permits().tryAcquire(permitRequest);
+    if (permit == null) {
+      if (cached != null) {
+        cached.emptying = false; // A further obligation of the commit would not be its head.
+      }
       return;
     }
-    Lane lane = cached != null ? cached : lanes.addLane(head);
-    OpenObligation.Builder expected =
-        OpenObligation.newBuilder()
-            .setAccount(request.getAccount())
-            .setRecordedAtMs(context.getWallMs());
-    if (request.hasTtlMs()) {
-      expected.setExpiresAtMs(context.getWallMs() + request.getTtlMs());
+    Lane lane = cached != null ? cached : tryAddLane(stream, request);
+    if (lane == null) {
+      permit.cancel();
+      return;
     }
-    PermitRequest permitRequest =
-        calls.createPermitRequest(lane, new StreamKeys(stream), expected.build());
-    Permit permit =
-        lanes.breakers.tryPass(lane, permitRequest)
-            ? context.ports().permits().tryAcquire(permitRequest)
-            : null;
     permit =
         admission.admitCall(lane, request, lanes.breakers.watchCall(lane, permitRequest, permit));
     if (permit != null) {
@@ -265,21 +268,45 @@ public final class Reconciler {
     }
   }
 
+  private @Nullable Lane tryAddLane(String stream, ObligationRequest request) {
+    var head =
+        new LaneHead(
+            request.getProvider(),
+            LaneHead.Phase.UNSENT,
+            request.getAccount(),
+            0,
+            stream,
+            request.getTarget());
+    return lanes.tryFreeCapacity(head, LaneCache.Replacement.ANY) ? lanes.addLane(head) : null;
+  }
+
+  /** Returns the lane's head and sets {@link Lane#headOffset}, or returns null if it has none. */
+  private @Nullable OpenObligation findHead(Lane lane, StreamKeys keys) {
+    OpenObligation expected =
+        lane.headOffset < 0 ? null : state.findOpenObligation(keys, lane.headOffset);
+    if (expected != null && LaneHead.isHeadOf(expected, lane.id.provider(), lane.id.target())) {
+      return expected;
+    }
+    LaneEnds ends = state.findLane(keys, lane.id.provider(), lane.id.target());
+    if (ends == null) {
+      return null;
+    }
+    lane.headOffset = ends.getHeadOffset();
+    return state.getOpenObligation(keys, lane.headOffset);
+  }
+
   /** Takes the next step for the lane's head. */
   private void reconcileLane(Lane lane, @Nullable Grant grant) {
     lanes.cancelWake(lane);
     admission.removeLane(lane);
-    var keys = new StreamKeys(lane.id.stream());
-    LaneEnds ends =
-        state.getHead(keys).getOpenObligationCount() == 0
-            ? null
-            : state.findLane(keys, lane.id.provider(), lane.id.target());
-    if (ends == null) {
+    StreamKeys keys = state.getKeys(lane.id.stream());
+    OpenObligation obligation =
+        state.getHead(keys).getOpenObligationCount() == 0 ? null : findHead(lane, keys);
+    if (obligation == null) {
       lanes.removeLane(lane);
       return;
     }
-    long offset = ends.getHeadOffset();
-    OpenObligation obligation = state.getOpenObligation(keys, offset);
+    long offset = lane.headOffset;
     if (context.isBeyondHorizon(LaneHead.of(lane.id.stream(), obligation).getDueAtMs())) {
       lanes.removeLane(lane); // A later rescan loads it.
       return;

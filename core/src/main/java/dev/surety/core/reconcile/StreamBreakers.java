@@ -107,6 +107,12 @@ final class StreamBreakers {
     return false;
   }
 
+  /** Whether a lane that is no probe would have to wait with {@code request}. */
+  boolean isBlocking(PermitRequest request) {
+    Breaker breaker = breakers.get(createKey(request));
+    return breaker != null && isBlocking(breaker);
+  }
+
   /** Returns {@code permit} in a form that also reports its call to the stream's breaker. */
   @Nullable Permit watchCall(Lane lane, PermitRequest request, @Nullable Permit permit) {
     if (permit == null) {

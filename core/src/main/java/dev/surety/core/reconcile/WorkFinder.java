@@ -8,6 +8,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the lanes and deadlines that need work, from the applied commands and the indexes. */
 public final class WorkFinder {
+  private static final int LOAD_SAMPLES_PER_INTERVAL = 30;
+
+  /** A third of the interval, so that two rescans still fall within the horizon. */
+  private static final int MAX_POSTPONEMENT_COUNT = LOAD_SAMPLES_PER_INTERVAL / 3;
+
+  /** A partition that changes more keys than this handles over 200 events a second. */
+  private static final int MAX_QUIET_CHANGES_PER_MS = 3;
+
   final LaneCache lanes;
   private final LeaderContext context;
   private final LaneLoader loader;
@@ -37,15 +45,23 @@ public final class WorkFinder {
     if (lane != null) {
       lanes.updateHead(lane, head);
       lane.recordDueTime(obligation);
-      lanes.markLane(lane);
-    } else if (!loader.tryLoad(head, LaneCache.Replacement.ANY)) {
+    } else if (context.isBeyondHorizon(head.getDueAtMs())) {
+      return;
+    } else if (lanes.tryFreeCapacity(head, LaneCache.Replacement.ANY)) {
+      lane = loader.addLane(head);
+    } else {
       requestLoad(head);
+      return;
     }
+    lane.headOffset = offset;
+    lanes.markLane(lane);
   }
 
   public void markSettled(String stream, OpenObligation obligation) {
     Lane lane = lanes.findLane(stream, obligation.getProvider(), obligation.getTarget());
     if (lane != null && !obligation.hasPreviousOffset()) {
+      lane.headOffset =
+          obligation.hasNextOffset() ? obligation.getNextOffset() : Lane.NO_HEAD_OFFSET;
       lanes.markLane(lane);
     }
   }
@@ -76,7 +92,28 @@ public final class WorkFinder {
 
   private void repeatRescan() {
     startRescan();
-    context.scheduleAfter(context.settings().rescanInterval().toMillis(), this::repeatRescan);
+    context.scheduleAfter(
+        context.settings().rescanInterval().toMillis() - getLoadSampleMs(),
+        () -> rescanAfterBurst(MAX_POSTPONEMENT_COUNT));
+  }
+
+  /** A rescan reads every lane, so it would take time from a burst and also read the burst's. */
+  private void rescanAfterBurst(int remainingCount) {
+    long sampleMs = getLoadSampleMs();
+    long maxChangeCount = context.state().getChangeCount() + sampleMs * MAX_QUIET_CHANGES_PER_MS;
+    context.scheduleAfter(
+        sampleMs,
+        () -> {
+          if (remainingCount > 0 && context.state().getChangeCount() > maxChangeCount) {
+            rescanAfterBurst(remainingCount - 1);
+          } else {
+            repeatRescan();
+          }
+        });
+  }
+
+  private long getLoadSampleMs() {
+    return context.settings().rescanInterval().toMillis() / LOAD_SAMPLES_PER_INTERVAL;
   }
 
   private void followIndexes() {

@@ -54,6 +54,13 @@ public record LaneHead(
     return obligation == null || obligation.hasPreviousOffset() ? null : of(stream, obligation);
   }
 
+  /** Whether {@code obligation} is first in its stream's lane to {@code provider} and target. */
+  public static boolean isHeadOf(OpenObligation obligation, String provider, String target) {
+    return !obligation.hasPreviousOffset()
+        && obligation.getProvider().equals(provider)
+        && obligation.getTarget().equals(target);
+  }
+
   public static LaneHead of(String stream, OpenObligation head) {
     Phase phase =
         head.getAccepted()
