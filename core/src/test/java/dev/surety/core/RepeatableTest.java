@@ -127,6 +127,27 @@ class RepeatableTest extends EffectTestBase {
     assertThat(countCalls(CALL_KIND_SEND)).isEqualTo(2);
   }
 
+  @Test
+  void lateDeclineOfAnEarlierRequestDoesNotEndTheRepeats() {
+    startWithReplies(REPEATABLE, EVIDENCE_KIND_DECLINED);
+    fixture.provider =
+        call -> fixture.calls.getFirst().equals(call) ? EVIDENCE_KIND_DECLINED : EVIDENCE_KIND_UNKNOWN;
+    fixture.stallsCall = call -> fixture.calls.getFirst().equals(call);
+    recordObligation("s");
+    fixture.changeLeader();
+    advanceSeconds(3);
+    assertThat(countCalls(CALL_KIND_SEND)).isGreaterThan(1);
+
+    fixture.finishStalledCalls();
+    fixture.provider = call -> EVIDENCE_KIND_APPLIED;
+    advanceSeconds(30);
+
+    assertThat(getState("s")).isEqualTo(FULFILLED);
+    assertThat(fixture.getObligation("s", 1).getSettled().getHistory().getEvidenceList())
+        .extracting(Evidence::getKind)
+        .contains(EVIDENCE_KIND_DECLINED);
+  }
+
   /** A restore that lacks the outcome repeats the call, which can give another result. */
   @Test
   void resultIsShownOnlyOnceItIsArchived() {

@@ -108,6 +108,8 @@ public enum Rule {
   DETAILED_OUTCOMES(3),
   /** An operator's decision holds the lane while an open attempt can overtake the next effect. */
   HOLD_AFTER_DECISION(4),
+  /** A repeatable provider's rejection of an attempt does not end the repeats of a later one. */
+  LATE_REJECTIONS(4),
   /** Lane heads and deadlines are indexed. */
   OBLIGATION_INDEXES(3),
   /**

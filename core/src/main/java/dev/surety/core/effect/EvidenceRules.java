@@ -275,6 +275,20 @@ public final class EvidenceRules {
         && !Attempts.haveLapsed(obligation, evidence.getLapsedAttemptNumbersList());
   }
 
+  /**
+   * Whether {@code evidence} is a repeatable provider's rejection of an attempt whose repeat has
+   * started and is open. A further repeat can still get the outcome of that one.
+   */
+  public static boolean rejectsRepeatedAttempt(
+      OpenObligation obligation, Contract contract, Evidence evidence) {
+    return contract.getRepeatable()
+        && evidence.getCallKind() == CallKind.CALL_KIND_SEND
+        && (declinesOnlyItsAttempt(contract, evidence)
+            || evidence.getKind() == EvidenceKind.EVIDENCE_KIND_INVALID)
+        && obligation.getHistory().getAttemptsList().stream()
+            .anyMatch(each -> each.getOpen() && each.getNumber() > evidence.getAttemptNumber());
+  }
+
   /** A repeatable provider decides each request by itself. */
   private static boolean declinesOnlyItsAttempt(Contract contract, Evidence evidence) {
     return (evidence.getKind() == EvidenceKind.EVIDENCE_KIND_DECLINED

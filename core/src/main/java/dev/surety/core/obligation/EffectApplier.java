@@ -127,10 +127,19 @@ public final class EffectApplier {
                   : "The request was aborted, because no other call could report its outcome";
       obligation = EffectRules.withdraw(obligation, Cause.CAUSE_DECLINED, message);
     }
+    Evidence proof =
+        stream.state.isApplying(Rule.LATE_REJECTIONS)
+                && EvidenceRules.rejectsRepeatedAttempt(obligation, contract, evidence)
+            ? Evidence.newBuilder()
+                .setKind(EvidenceKind.EVIDENCE_KIND_NOT_APPLIED)
+                .setCallKind(CallKind.CALL_KIND_SEND)
+                .setAttemptNumber(evidence.getAttemptNumber())
+                .build()
+            : evidence;
     EvidenceRules.Transition transition =
         stream.state.isApplyingUnversionedEntry()
-            ? EvidenceRules.applyProof(obligation, contract, evidence)
-            : EvidenceRules.applyEvidence(obligation, contract, evidence);
+            ? EvidenceRules.applyProof(obligation, contract, proof)
+            : EvidenceRules.applyEvidence(obligation, contract, proof);
     boolean followsPolicy = stream.state.isApplying(Rule.WITHHELD_WORK);
     if (!followsPolicy) {
       transition =
