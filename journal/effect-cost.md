@@ -44,3 +44,5 @@ The reply also waited in the partition's queue, behind the results of workers. O
 
 The shares are of one profile before and one after the first seven rows, so the rows of the reconciler include each other's effects.
 In one pair of runs, with the patterns fixed in both, those changes took the p99 from 2,634 to 2,340 ms, the median from 2,251 to 1,691, and the nodes from 19.7 to 18.0 CPU seconds.
+
+The new schedule made the simulation find [an unknown outcome that a repeat could have resolved](bugs/late-rejection-ends-repeats.md).

@@ -692,7 +692,8 @@ final class PartitionFixture
     public List<Entry> scan(byte[] from, byte[] to, int limit, long maxBytes) {
       List<Entry> entries = store.scan(from, to, limit, maxBytes);
       scannedEntryCount += entries.size();
-      scannedLaneCount += from[0] == Table.LANE_HEADS.createKey().getBytes()[0] ? entries.size() : 0;
+      scannedLaneCount +=
+          from[0] == Table.LANE_HEADS.createKey().getBytes()[0] ? entries.size() : 0;
       return entries;
     }
 

@@ -131,7 +131,8 @@ class RepeatableTest extends EffectTestBase {
   void lateDeclineOfAnEarlierRequestDoesNotEndTheRepeats() {
     startWithReplies(REPEATABLE, EVIDENCE_KIND_DECLINED);
     fixture.provider =
-        call -> fixture.calls.getFirst().equals(call) ? EVIDENCE_KIND_DECLINED : EVIDENCE_KIND_UNKNOWN;
+        call ->
+            fixture.calls.getFirst().equals(call) ? EVIDENCE_KIND_DECLINED : EVIDENCE_KIND_UNKNOWN;
     fixture.stallsCall = call -> fixture.calls.getFirst().equals(call);
     recordObligation("s");
     fixture.changeLeader();

@@ -23,8 +23,7 @@ public final class ProviderRequest {
   private String body = "";
 
   private ProviderRequest(String method, String path) {
-    boolean printable = path.chars().allMatch(c -> c > ' ' && c < 0x7f && c != '#');
-    if (!printable || !(path.isEmpty() || path.startsWith("/"))) {
+    if (!isPrintable(path) || !(path.isEmpty() || path.startsWith("/"))) {
       throw new IllegalArgumentException(
           "path: expected an empty string, or \"/\" and percent-encoded segments");
     }
@@ -54,7 +53,7 @@ public final class ProviderRequest {
 
   /** Returns whether {@code path} has a segment "." or "..", also a percent-encoded one. */
   public static boolean hasDotSegment(String path) {
-    return DOT_SEGMENT.matcher(path).find();
+    return (path.indexOf('.') >= 0 || path.indexOf('%') >= 0) && DOT_SEGMENT.matcher(path).find();
   }
 
   /** Percent-encodes {@code text} for use as one path segment or query value. */
@@ -116,6 +115,16 @@ public final class ProviderRequest {
     return body;
   }
 
+  private static boolean isPrintable(String path) {
+    for (int index = 0; index < path.length(); index++) {
+      char character = path.charAt(index);
+      if (character <= ' ' || character >= 0x7f || character == '#') {
+        return false;
+      }
+    }
+    return true;
+  }
+
   private static String escapeUnpairedSurrogates(String json) {
     var escaped = new StringBuilder();
     int start = 0;
@@ -138,13 +147,13 @@ public final class ProviderRequest {
   }
 
   private static int findUnpairedSurrogate(String text, int start) {
-    int index = start;
-    while (index < text.length()) {
-      int codePoint = text.codePointAt(index);
-      if (codePoint >= Character.MIN_SURROGATE && codePoint <= Character.MAX_SURROGATE) {
-        return index;
+    for (int index = start; index < text.length(); index++) {
+      if (Character.isSurrogate(text.charAt(index))) {
+        if (Character.isBmpCodePoint(text.codePointAt(index))) {
+          return index;
+        }
+        index++;
       }
-      index += Character.charCount(codePoint);
     }
     return -1;
   }
