@@ -29,7 +29,7 @@
     <plugins>
       <plugin>
         <!-- The order and platform examples follow every outcome, so each has a jar of its own.
-             So has each version of the conformance processor. -->
+             So have the counter processors, and each version of the conformance processor. -->
         <artifactId>maven-jar-plugin</artifactId>
         <executions>
           <execution>
@@ -39,6 +39,7 @@
                 <exclude>dev/surety/examples/order/**</exclude>
                 <exclude>dev/surety/examples/platform/**</exclude>
                 <exclude>dev/surety/examples/conformance/**</exclude>
+                <exclude>dev/surety/examples/CounterProcessor*</exclude>
               </excludes>
             </configuration>
           </execution>
@@ -63,6 +64,18 @@
               <classifier>platform</classifier>
               <includes>
                 <include>dev/surety/examples/platform/**</include>
+              </includes>
+            </configuration>
+          </execution>
+          <execution>
+            <id>counters-jar</id>
+            <goals>
+              <goal>jar</goal>
+            </goals>
+            <configuration>
+              <classifier>counters</classifier>
+              <includes>
+                <include>dev/surety/examples/CounterProcessor*</include>
               </includes>
             </configuration>
           </execution>

@@ -37,6 +37,11 @@
       <outputDirectory>examples/platform</outputDirectory>
       <destName>platform.jar</destName>
     </file>
+    <file>
+      <source>../examples/target/surety-examples-${project.version}-counters.jar</source>
+      <outputDirectory>examples</outputDirectory>
+      <destName>counters.jar</destName>
+    </file>
   </files>
   <dependencySets>
     <dependencySet>

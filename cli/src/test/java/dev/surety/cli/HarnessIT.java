@@ -74,6 +74,15 @@ class HarnessIT {
   }
 
   @Test
+  void deployOfSixteenProcessorsChecksEveryHost() throws IOException {
+    JsonNode report = runCommand("bench", "deploy-processors", "--streams=50", "--rate=10");
+
+    assertThat(report.required("violations").asLong()).isZero();
+    assertThat(report.required("resume_max_ms").asDouble()).isPositive();
+    assertThat(report.required("waiting_obligation_count").asLong()).isGreaterThanOrEqualTo(800);
+  }
+
+  @Test
   void fiveReplicasResumeWithoutTwoNodes() throws IOException {
     JsonNode report =
         runCommand("bench", "two-node-kill", "--streams=200", "--rate=50", "--seconds=2");

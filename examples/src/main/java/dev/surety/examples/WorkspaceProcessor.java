@@ -54,8 +54,7 @@ public final class WorkspaceProcessor implements Processor {
   @Override
   public void process(Event event, ProcessorContext context) {
     Change change = event.dataAs(Change.class);
-    boolean held = change.holdBeforeMs() != null && LOADED_AT_MS < change.holdBeforeMs();
-    blockThread(held ? HOLD_MS : change.blockMs());
+    blockHandler(change.blockMs(), change.holdBeforeMs());
     Workspace previous = context.get(WORKSPACE).orElse(new Workspace(0, List.of()));
     List<FileEntry> files = change.files() == null ? previous.files() : change.files();
     if (Boolean.TRUE.equals(change.rewrite())) {
@@ -98,7 +97,8 @@ public final class WorkspaceProcessor implements Processor {
     return nextCharacters;
   }
 
-  private static void blockThread(long durationMs) {
+  static void blockHandler(long blockMs, @Nullable Long holdBeforeMs) {
+    long durationMs = holdBeforeMs != null && LOADED_AT_MS < holdBeforeMs ? HOLD_MS : blockMs;
     if (durationMs > 0) {
       try {
         Thread.sleep(durationMs);

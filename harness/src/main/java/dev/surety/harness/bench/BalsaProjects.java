@@ -2,6 +2,7 @@ package dev.surety.harness.bench;
 
 import dev.surety.harness.bench.EffectTracker.TrackedRun;
 import dev.surety.harness.load.BalsaWorkload;
+import dev.surety.harness.load.CounterWorkload;
 import dev.surety.harness.load.EventData;
 import dev.surety.harness.load.RelayWorkload;
 import dev.surety.harness.load.StreamSet;
@@ -32,6 +33,7 @@ final class BalsaProjects {
   private final double eventsPerSecond;
   private final boolean production;
   private final boolean rewritesStates;
+  private final int processorCount;
   private final StreamSet allStreams;
   private final StreamSet residentStreams;
 
@@ -40,7 +42,8 @@ final class BalsaProjects {
   }
 
   /**
-   * @param production whether the workspace processor gets the events, and not the relay
+   * @param production whether the workspace processor or the counter processors get the events,
+   *     and not the relay
    */
   BalsaProjects(Testbed testbed, BenchOptions options, boolean production) {
     this(testbed, options, production, RESIDENT_HOST_COUNT);
@@ -52,7 +55,8 @@ final class BalsaProjects {
     rewritesStates = options.stateChange == BenchOptions.StateChange.WHOLE;
     eventsPerSecond = options.getBalsaRate();
     String prefix = testbed.getStreamPrefix("project");
-    int residentCount = options.getStreamCount(hostCount);
+    processorCount = options.usesCounterProcessors ? CounterWorkload.PROCESSOR_COUNT : 1;
+    int residentCount = options.getStreamCount(hostCount / processorCount);
     residentStreams = StreamSet.createUniform(prefix, residentCount);
     allStreams = StreamSet.createZipf(prefix, Math.max(residentCount, BalsaWorkload.STREAM_COUNT));
   }
@@ -62,27 +66,33 @@ final class BalsaProjects {
     return residentStreams;
   }
 
-  /** Returns one event for each resident stream, whose effect goes to the instant provider. */
+  int getHostCount() {
+    return residentStreams.getCount() * processorCount;
+  }
+
+  /** Returns one event for each resident stream, with one instant effect for each of its hosts. */
   Workload createProbes() {
-    return routeEvents(createEvents(PROBE_EFFECT));
+    return routeEvents(createRelayProbes());
+  }
+
+  /** Sends {@code probes} at once. Each has its effect once all its hosts have had theirs. */
+  TrackedRun startProbes(Workload probes, int probeCount) {
+    TrackedRun run = testbed.startBurst(probes, probeCount);
+    run.setEffectsPerEvent(processorCount);
+    return run;
   }
 
   /** Returns probes for every {@code stride}th stream, which older workers hold until killed. */
   Workload createHeldProbes(int stride, long holdBeforeMs) {
-    Workload probes = createEvents(PROBE_EFFECT);
-    return applyStateChange(
+    Workload probes = createRelayProbes();
+    return applyVariant(
         WorkspaceWorkload.createHeld(index -> probes.createEvent(index * stride), holdBeforeMs));
   }
 
   /** Gives each resident stream a host with its state. */
   void activateHosts() {
-    testbed.getProgress().printLine("Activating %,d hosts", residentStreams.getCount());
-    testbed.runBurst(
-        production
-            ? WorkspaceWorkload.createStates(testbed.createSeed(), createEvents(PROBE_EFFECT))
-            : RelayWorkload.createSequential(
-                testbed.createSeed(), residentStreams, PROBE_EFFECT, true),
-        residentStreams.getCount());
+    testbed.getProgress().printLine("Activating %,d hosts", getHostCount());
+    testbed.waitForBurst(startProbes(createStates(), residentStreams.getCount()));
   }
 
   /** Adds obligations, evenly over the resident streams, until {@code openCount} are waiting. */
@@ -96,7 +106,7 @@ final class BalsaProjects {
       int eventCount = Math.toIntExact(Math.ceilDiv(missingCount, effectsPerEvent));
       testbed.waitForProcessors(
           testbed.startBurst(routeEvents(createEvents(effects)), eventCount).getRun(),
-          production ? MAX_BLOCKED_HOST_COUNT : 0);
+          production ? MAX_BLOCKED_HOST_COUNT * processorCount : 0);
       missingCount = openCount + BACKLOG_MARGIN - testbed.getOpenCount(BACKLOG_PROVIDER);
     }
   }
@@ -112,17 +122,35 @@ final class BalsaProjects {
     return testbed.startRun(routeEvents(workload), eventsPerSecond, duration);
   }
 
+  private Workload createStates() {
+    if (!production) {
+      return RelayWorkload.createSequential(
+          testbed.createSeed(), residentStreams, PROBE_EFFECT, true);
+    }
+    return processorCount > 1
+        ? CounterWorkload.createStates(testbed.createSeed(), createRelayProbes())
+        : WorkspaceWorkload.createStates(testbed.createSeed(), createRelayProbes());
+  }
+
+  private Workload createRelayProbes() {
+    return createEvents(
+        EventData.formatEffects(StandardMocks.INSTANT, processorCount, processorCount));
+  }
+
   private Workload createEvents(String effects) {
     return RelayWorkload.createSequential(testbed.createSeed(), residentStreams, effects, false);
   }
 
   private Workload routeEvents(Workload workload) {
     return production
-        ? applyStateChange(WorkspaceWorkload.createProduction(testbed.createSeed(), workload))
+        ? applyVariant(WorkspaceWorkload.createProduction(testbed.createSeed(), workload))
         : workload;
   }
 
-  private Workload applyStateChange(Workload workload) {
+  private Workload applyVariant(Workload workload) {
+    if (processorCount > 1) {
+      return CounterWorkload.convertEvents(workload);
+    }
     return rewritesStates ? WorkspaceWorkload.createRewrites(workload) : workload;
   }
 }

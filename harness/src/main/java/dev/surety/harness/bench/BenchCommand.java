@@ -76,7 +76,9 @@ public final class BenchCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     Scenario scenario = findScenario();
     validateOptions(scenario);
-    options.tls |= scenario.name().equals(ResumeScenarios.PRODUCTION_NAME);
+    options.usesCounterProcessors = scenario.name().equals(ResumeScenarios.PROCESSORS_NAME);
+    options.tls |=
+        options.usesCounterProcessors || scenario.name().equals(ResumeScenarios.PRODUCTION_NAME);
     options.archive |= scenario.name().equals(RestoreScenario.NAME);
     if (scenario.name().equals(ResidentDeployScenario.NAME)
         && !command.commandLine().getParseResult().hasMatchedOption("--nodes")) {
@@ -169,6 +171,11 @@ public final class BenchCommand implements Callable<Integer> {
     if (!options.getSdk().equals(Sdk.JAVA) && !scenario.name().contains("deploy")) {
       throw new IllegalArgumentException(
           "--sdk: expected a scenario with deploy in its name, actual " + scenario.name());
+    }
+    if (!options.getSdk().equals(Sdk.JAVA)
+        && scenario.name().equals(ResumeScenarios.PROCESSORS_NAME)) {
+      throw new IllegalArgumentException(
+          "--sdk: expected java for %s, actual %s".formatted(scenario.name(), options.sdkName));
     }
     if (scenario.name().equals(ZoneLossScenario.NAME)) {
       ZoneLossScenario.rejectUnusedOptions(command.commandLine().getParseResult());

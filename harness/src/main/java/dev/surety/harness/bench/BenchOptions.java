@@ -215,6 +215,9 @@ final class BenchOptions {
       description = "For an existing cluster: a shell command that sends SIGCONT to that worker.")
   @Nullable String resumeCommand;
 
+  /** Whether the workers also run the counter processors. The scenario determines it. */
+  boolean usesCounterProcessors;
+
   Sdk getSdk() {
     return new Sdk(sdkName);
   }

@@ -177,6 +177,9 @@ final class BenchRunner {
                 options.tls));
     directory.setCluster(cluster);
     cluster.setSdk(options.getSdk());
+    if (options.usesCounterProcessors) {
+      cluster.addProcessors(List.of(Objects.requireNonNull(installation).getCountersJar()));
+    }
     if (options.tls) {
       cluster.getMocks().enableTls();
     }

@@ -9,7 +9,11 @@ import dev.surety.harness.provider.ProviderLogEntry.Result;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** Follows the providers' log, and matches its entries with the events of load runs. */
@@ -24,6 +28,8 @@ public final class EffectTracker {
     private final LoadRun run;
     private final long[] requestMicros;
     private final long[] decisionMicros;
+    private final Map<Integer, Set<String>> decidedKeysByIndex = new HashMap<>();
+    private int effectsPerEvent = 1;
     private int decisionCount;
     private int firstPendingIndex;
 
@@ -36,6 +42,14 @@ public final class EffectTracker {
 
     public LoadRun getRun() {
       return run;
+    }
+
+    /**
+     * Gives an event the time of the last of its effects. Call it
+     * before the next {@link EffectTracker#readLog}.
+     */
+    void setEffectsPerEvent(int count) {
+      effectsPerEvent = count;
     }
 
     /** Returns when the first request for the event's effect arrived. */
@@ -71,10 +85,18 @@ public final class EffectTracker {
         requestMicros[index] = Math.min(requestMicros[index], entry.timeMicros());
       }
       if ((entry.isEffect() || entry.result() == Result.DECLINED)
-          && decisionMicros[index] == LoadRun.NEVER) {
+          && decisionMicros[index] == LoadRun.NEVER
+          && (effectsPerEvent == 1 || addDecidedKey(index, entry) == effectsPerEvent)) {
         decisionMicros[index] = entry.timeMicros();
         decisionCount++;
       }
+    }
+
+    /** Returns how many effects of the event have a decision. */
+    private int addDecidedKey(int index, ProviderLogEntry entry) {
+      Set<String> keys = decidedKeysByIndex.computeIfAbsent(index, _ -> new HashSet<>());
+      keys.add(entry.effect().key());
+      return keys.size();
     }
   }
 

@@ -21,6 +21,7 @@ import java.util.stream.Stream;
  */
 final class Installation implements AutoCloseable {
   private static final String EXAMPLES_JAR = "examples/surety-examples.jar";
+  private static final String COUNTERS_JAR = "examples/counters.jar";
   private static final Duration CACHE_BUILD_TIMEOUT = Duration.ofMinutes(1);
 
   private final RunDirectory directory;
@@ -38,8 +39,12 @@ final class Installation implements AutoCloseable {
     Commands.run("cp", "-pRL", source.toString(), home.toString());
     Commands.run("chmod", "-R", "u+w", home.toString());
     Files.deleteIfExists(home.resolve("lib/node.aot"));
-    if (options.stateChange == BenchOptions.StateChange.WHOLE) {
+    if (options.stateChange == BenchOptions.StateChange.WHOLE || options.usesCounterProcessors) {
       installWorkspaceProcessor();
+    }
+    if (options.usesCounterProcessors) {
+      Files.write(
+          getCountersJar(), Files.readAllBytes(ProcessSpec.getHome().resolve(COUNTERS_JAR)));
     }
     for (String subcommand : options.nodeCache ? List.of("worker", "node") : List.of("worker")) {
       var spec = new ProcessSpec(subcommand).addArguments(List.of("--prepare"));
@@ -66,7 +71,11 @@ final class Installation implements AutoCloseable {
     return home.resolve(EXAMPLES_JAR);
   }
 
-  /** That of release 0.3.0 cannot rewrite a state. */
+  Path getCountersJar() {
+    return home.resolve(COUNTERS_JAR);
+  }
+
+  /** That of release 0.3.0 cannot rewrite a state, and the counter processors call this one. */
   private void installWorkspaceProcessor() throws IOException {
     try (FileSystem own = FileSystems.newFileSystem(ProcessSpec.getHome().resolve(EXAMPLES_JAR));
         FileSystem installed = FileSystems.newFileSystem(getExamplesJar());

@@ -98,7 +98,7 @@ final class ResumeMeter {
     int heldCount = Math.ceilDiv(projects.getResidentStreams().getCount(), HELD_STREAM_STRIDE);
     long holdBeforeMs = System.currentTimeMillis() - MAX_CLOCK_OFFSET_MS;
     TrackedRun held =
-        testbed.startBurst(projects.createHeldProbes(HELD_STREAM_STRIDE, holdBeforeMs), heldCount);
+        projects.startProbes(projects.createHeldProbes(HELD_STREAM_STRIDE, holdBeforeMs), heldCount);
     testbed.waitForSetup("the appends of the held events", held.getRun()::isComplete);
     Waits.sleep(DELIVERY_DELAY);
 
@@ -140,7 +140,7 @@ final class ResumeMeter {
       killMicros = deploy.sendKill();
       storm =
           probeDuration.isZero()
-              ? testbed.startBurst(probes, streamCount)
+              ? projects.startProbes(probes, streamCount)
               : testbed.startRun(
                   probes, 1000.0 * streamCount / probeDuration.toMillis(), probeDuration);
       deploy.startProcesses(timeline);

@@ -22,6 +22,7 @@ import java.util.stream.IntStream;
 /** The scenarios that replace processes under the Balsa workload. */
 final class ResumeScenarios {
   static final String PRODUCTION_NAME = "deploy-production";
+  static final String PROCESSORS_NAME = "deploy-processors";
 
   private static final long QUIET_WINDOW_MICROS = 5_000_000;
   private static final Duration QUIET_TIMEOUT = Duration.ofSeconds(30);
@@ -45,8 +46,7 @@ final class ResumeScenarios {
                     + " needs https URLs for the nodes, and `surety mock-providers --tls`");
           }
           var projects = new BalsaProjects(testbed, runner.getOptions(), true);
-          new ResumeMeter(
-                  testbed, runner.getOptions(), projects, projects.getResidentStreams().getCount())
+          new ResumeMeter(testbed, runner.getOptions(), projects, projects.getHostCount())
               .measureProductionStorm(report);
           return CheckOptions.DEFAULT.withBacklogProviders(Set.of(BalsaProjects.BACKLOG_PROVIDER));
         });

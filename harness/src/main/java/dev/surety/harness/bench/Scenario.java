@@ -37,6 +37,12 @@ record Scenario(String name, Control control, Body body, List<Figure> figures) {
             new Figure("resume_p99_ms", 2500, 1000),
             new Figure("refused_append_count", 0, 0)),
         create(
+            ResumeScenarios.PROCESSORS_NAME,
+            Control.FULL,
+            ResumeScenarios::runDeployProduction,
+            new Figure("resume_p99_ms", 5000, 2500),
+            new Figure("refused_append_count", 0, 0)),
+        create(
             BlockingDeployScenario.NAME,
             Control.DEPLOY,
             BlockingDeployScenario::run,

@@ -156,8 +156,12 @@ public final class Testbed implements AutoCloseable {
   /** Sends the events at once, and waits for the effect that each one has. */
   TrackedRun runBurst(Workload workload, int eventCount) {
     TrackedRun run = startBurst(workload, eventCount);
-    waitForSetup("the effects of a burst", () -> hasAllEffects(run));
+    waitForBurst(run);
     return run;
+  }
+
+  void waitForBurst(TrackedRun run) {
+    waitForSetup("the effects of a burst", () -> hasAllEffects(run));
   }
 
   /** Sends the events at once, and waits until the processors have caught up with them. */

@@ -144,8 +144,7 @@ final class StreamCheck {
         long sentAtMicros =
             context.sentEvents().checkEvent(stream, offset, event, latestSendMicros);
         latestSendMicros = Math.max(latestSendMicros, sentAtMicros);
-        ProcessorModel model = ProcessorModel.BY_EVENT_TYPE.get(type);
-        if (model != null) {
+        for (ProcessorModel model : ProcessorModel.listModels(type)) {
           getProcessor(model)
               .addEvent(offset, record, sentAtMicros, context.options().clockTolerance());
         }
