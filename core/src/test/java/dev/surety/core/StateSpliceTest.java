@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.surety.core.leader.PartitionSettings;
 import dev.surety.core.state.StreamKeys;
+import dev.surety.core.state.Table;
 import dev.surety.protocol.Checkpoint;
 import dev.surety.protocol.Command;
 import dev.surety.protocol.Commit;
@@ -38,6 +39,24 @@ class StateSpliceTest {
       assertThat(getLastCommit().getSerializedSize()).isLessThan(100);
       assertState(createEntry("a", count + TEXT));
     }
+  }
+
+  @Test
+  void readsTheValueOnceForItsDeliveryAndItsCommit() {
+    commitChanges(createEntry("a", "0" + TEXT));
+    fixture.restart();
+    List<byte[]> readKeys = new ArrayList<>();
+    fixture.isCorrupt = key -> !readKeys.add(key);
+
+    fixture.append("s", createEvent("last", "t"));
+    var request = DeliveryResult.newBuilder().setEpoch(fixture.deliveries.getLast().getEpoch());
+    fixture.partition.handleDeliveryResult(fixture, request.setStateNeeded(true).build());
+    fixture.advanceTime(Duration.ofMillis(100));
+    answerLastDelivery(DeliveryResult.newBuilder().addStateChanges(createEntry("a", "1" + TEXT)));
+
+    assertThat(fixture.deliveries.getLast().getStateIncluded()).isTrue();
+    assertThat(getLastCommit().getSplicedValuesCount()).isEqualTo(1);
+    assertThat(readKeys).containsOnlyOnce(KEYS.createKey(Table.SPILLED_STATE, "main", "a").getBytes());
   }
 
   @Test
@@ -187,6 +206,10 @@ class StateSpliceTest {
     fixture.workerResponds = false;
     fixture.append("s", createEvent("e" + fixture.deliveries.size(), "t"));
     fixture.advanceTime(Duration.ofMillis(100));
+    answerLastDelivery(result);
+  }
+
+  private void answerLastDelivery(DeliveryResult.Builder result) {
     result.setEpoch(fixture.deliveries.getLast().getEpoch()).setProcessedCount(1);
     fixture.partition.handleDeliveryResult(fixture, result.build());
     fixture.advanceTime(Duration.ofMillis(100));

@@ -10,6 +10,8 @@ import dev.surety.protocol.Command;
 import dev.surety.protocol.CountLostDeliveries;
 import dev.surety.protocol.DeliveryResult;
 import dev.surety.protocol.DeliveryStarted;
+import dev.surety.protocol.HeapSizes;
+import dev.surety.protocol.StateEntry;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -33,12 +35,17 @@ final class DeliveryTracker {
   /** A declined delivery waits 1 ms longer for each time it has this size. */
   private static final int DECLINED_BYTES_PER_MS = 10 << 10;
 
+  /** Further results read their stored entries again. */
+  private static final int MAX_STORED_ENTRY_BYTES = 4 << 20;
+
   private final LeaderContext context;
   private final HostTable hosts;
   private final ResultCommitter committer;
 
   /** By epoch, in the order in which they were sent. */
   private final Map<Long, PendingDelivery> deliveries = new LinkedHashMap<>();
+
+  private long storedEntryBytes;
 
   DeliveryTracker(LeaderContext context, HostTable hosts, ResultCommitter committer) {
     this.context = context;
@@ -50,7 +57,16 @@ final class DeliveryTracker {
     return deliveries.values();
   }
 
-  void addDelivery(long epoch, PendingDelivery delivery) {
+  /**
+   * @param storedEntries were read for the delivery, and its result is compared with them
+   */
+  void addDelivery(long epoch, PendingDelivery delivery, List<StateEntry> storedEntries) {
+    long byteCount = measureEntries(storedEntries);
+    if (storedEntryBytes + byteCount
+        <= context.settings().memory().scaleLimit(MAX_STORED_ENTRY_BYTES)) {
+      delivery.storedEntries = storedEntries;
+      storedEntryBytes += byteCount;
+    }
     delivery.host.enterState(State.DELIVERED);
     delivery.takeCredit();
     deliveries.put(epoch, delivery);
@@ -69,6 +85,7 @@ final class DeliveryTracker {
       return; // From an earlier term, or the delivery was reassigned.
     }
     deliveries.remove(result.getEpoch());
+    List<StateEntry> storedEntries = takeStoredEntries(delivery);
     delivery.credit.adaptWindow(delivery, result);
     Host host = delivery.host.leaveState(State.DELIVERED);
     String resultError = delivery.findResultError(result);
@@ -85,7 +102,7 @@ final class DeliveryTracker {
       host.stateNeeded = true;
       hosts.restoreHost(host);
     } else {
-      committer.commitResult(delivery, result);
+      committer.commitResult(delivery, result, storedEntries);
     }
   }
 
@@ -119,6 +136,7 @@ final class DeliveryTracker {
     var budget = new WorkBudget(context.state());
     // Each goes to the front of its queue, so the oldest has to be the last.
     for (PendingDelivery delivery : lost.reversed()) {
+      takeStoredEntries(delivery);
       delivery.returnCredit();
       Host host = delivery.host.leaveState(State.DELIVERED);
       if (delivery.slot.draining) { // The worker was told to stop, so no event is suspected.
@@ -139,6 +157,21 @@ final class DeliveryTracker {
         hosts.restoreHostAfter(host, delayMs);
       }
     }
+  }
+
+  private List<StateEntry> takeStoredEntries(PendingDelivery delivery) {
+    List<StateEntry> entries = delivery.storedEntries;
+    delivery.storedEntries = List.of();
+    storedEntryBytes -= measureEntries(entries);
+    return entries;
+  }
+
+  private static long measureEntries(List<StateEntry> entries) {
+    long byteCount = 0;
+    for (int index = 0; index < entries.size(); index++) {
+      byteCount += HeapSizes.ITEM_BYTES + entries.get(index).getSerializedSize();
+    }
+    return byteCount;
   }
 
   /**

@@ -14,6 +14,7 @@ import dev.surety.protocol.FailureReason;
 import dev.surety.protocol.HeapSizes;
 import dev.surety.protocol.Isolation;
 import dev.surety.protocol.ResetState;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -131,7 +132,8 @@ final class HostSteps {
             delivery,
             range,
             spans,
-            context.getMonotonicNs()));
+            context.getMonotonicNs()),
+        load == null ? List.of() : load.getStoredEntries());
     return heapBytes / BYTES_PER_RECORD
         + (load == null ? 0 : checkpoint.getSpilledEntryCount())
         + range.endOffset()

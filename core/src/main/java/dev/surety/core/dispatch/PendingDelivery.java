@@ -8,8 +8,10 @@ import dev.surety.protocol.EventOutput;
 import dev.surety.protocol.InputValidator;
 import dev.surety.protocol.InvalidInputException;
 import dev.surety.protocol.Limits;
+import dev.surety.protocol.StateEntry;
 import dev.surety.protocol.WorkerProtocol;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What the leader remembers of a delivery until its result arrives. */
@@ -38,6 +40,9 @@ final class PendingDelivery {
 
   /** Null unless the delivery has a traced event. */
   final @Nullable DeliverySpans spans;
+
+  /** Spilled entries as they are stored at the epoch of {@link #condition}. May omit any. */
+  List<StateEntry> storedEntries = List.of();
 
   private final long[] eventOffsets;
 

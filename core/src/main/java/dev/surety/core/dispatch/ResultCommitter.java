@@ -7,6 +7,7 @@ import dev.surety.protocol.Commit;
 import dev.surety.protocol.DeliveryResult;
 import dev.surety.protocol.ErrorCode;
 import dev.surety.protocol.EventOutput;
+import dev.surety.protocol.StateEntry;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.BiConsumer;
@@ -27,7 +28,8 @@ final class ResultCommitter {
   }
 
   /** Requires a valid result with a processed event or an error. */
-  void commitResult(PendingDelivery delivery, DeliveryResult result) {
+  void commitResult(
+      PendingDelivery delivery, DeliveryResult result, List<StateEntry> storedEntries) {
     if (result.getProcessedCount() == 0) {
       submitFailure(delivery, result);
       return;
@@ -43,7 +45,8 @@ final class ResultCommitter {
       delivery.spans.exportSpans(result);
       commit.setSpanSeed(delivery.spans.getSeed());
     }
-    merger.prepareCommit(host.id.stream(), commit, () -> submitCommit(delivery, result, commit));
+    merger.prepareCommit(
+        host.id.stream(), commit, storedEntries, () -> submitCommit(delivery, result, commit));
   }
 
   /** Repeats the events singly to find the one that is invalid, and fails that one. */

@@ -34,6 +34,10 @@ public final class StateLoad {
   private ByteString encodedEntries = ByteString.EMPTY;
 
   private final List<StateEntry> entries = new ArrayList<>();
+
+  /** The values to which the splices of the listed entries apply, if point reads found them. */
+  private final List<StateEntry> storedEntries = new ArrayList<>(0);
+
   private final Key prefix;
   private @Nullable Key nextKey;
   private long byteCount;
@@ -75,6 +79,7 @@ public final class StateLoad {
     epoch = newEpoch;
     encodedEntries = ByteString.EMPTY;
     entries.clear();
+    storedEntries.clear();
     byteCount = 0;
   }
 
@@ -93,6 +98,10 @@ public final class StateLoad {
         : encodedEntries.concat(EncodedStateEntries.encodeEntries(entries));
   }
 
+  List<StateEntry> getStoredEntries() {
+    return storedEntries;
+  }
+
   long getByteCount() {
     return byteCount;
   }
@@ -105,7 +114,8 @@ public final class StateLoad {
         && fitsOnePage(firstCheckpoint)) {
       // Point reads are several times cheaper than a scan.
       for (SpilledValue listed : firstCheckpoint.getSpilledValuesList()) {
-        addStoredEntry(SpilledValues.getStoredEntry(state, keys, firstCheckpoint, listed));
+        storedEntries.add(SpilledValues.getStoredEntry(state, keys, firstCheckpoint, listed));
+        addStoredEntry(storedEntries.getLast());
       }
       nextKey = null;
       return;

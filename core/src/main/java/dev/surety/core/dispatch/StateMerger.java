@@ -12,6 +12,7 @@ import dev.surety.protocol.Commit;
 import dev.surety.protocol.EncodedStateEntries;
 import dev.surety.protocol.HeapSizes;
 import dev.surety.protocol.MergeState;
+import dev.surety.protocol.StateEntry;
 import dev.surety.protocol.StateTotals;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -54,9 +55,9 @@ public final class StateMerger {
   }
 
   /** Sets the splices of a small commit, or over several tasks the totals of a large one. */
-  void prepareCommit(String stream, Commit.Builder commit, Runnable onPrepared) {
+  void prepareCommit(String stream, Commit.Builder commit, List<StateEntry> storedEntries, Runnable onPrepared) {
     if (commit.getEncodedStateChanges().isEmpty()) {
-      splicer.spliceChanges(context.state(), stream, commit);
+      splicer.spliceChanges(context.state(), stream, commit, storedEntries);
       onPrepared.run();
       return;
     }
@@ -66,7 +67,7 @@ public final class StateMerger {
         context.state().findCheckpoint(keys, commit.getCondition().getProcessorId());
     if (changes.size() <= MAX_PARSED_CHANGE_COUNT) {
       commit.clearEncodedStateChanges().addAllStateChanges(changes);
-      splicer.spliceChanges(context.state(), stream, commit);
+      splicer.spliceChanges(context.state(), stream, commit, storedEntries);
     }
     if (checkpoint == null || changes.size() <= MAX_DIRECT_CHANGE_COUNT) {
       onPrepared.run();

@@ -12,6 +12,7 @@ import dev.surety.protocol.StateEntry;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Replaces, on the leader, a commit's whole values by their differences from the stored ones.
@@ -36,12 +37,15 @@ public final class StateSplicer {
   /**
    * The commit's condition ensures that the stored values are the same when it is applied. Only
    * entries of feature version 3 list values, so no earlier commit gets splices.
+   *
+   * @param storedEntries some of the stored entries at the condition's epoch, which saves reads
    */
-  public void spliceChanges(PartitionState state, String stream, Commit.Builder commit) {
+  public void spliceChanges(
+      PartitionState state, String stream, Commit.Builder commit, List<StateEntry> storedEntries) {
     if (!hasLargeValue(commit)) {
       return;
     }
-    var keys = new StreamKeys(stream);
+    StreamKeys keys = state.getKeys(stream);
     Checkpoint checkpoint = state.findCheckpoint(keys, commit.getCondition().getProcessorId());
     if (checkpoint == null
         || checkpoint.getEpoch() != commit.getCondition().getEpoch()
@@ -63,9 +67,13 @@ public final class StateSplicer {
       if (missCount > MAX_MISS_COUNT && missCount % MAX_MISS_COUNT != 0) {
         continue;
       }
+      StateEntry stored = findEntry(storedEntries, listed.getKey());
+      if (stored == null) {
+        stored = SpilledValues.getStoredEntry(state, keys, checkpoint, listed);
+      }
       List<Splice> splices =
           ValueDiff.findSplices(
-              SpilledValues.getStoredEntry(state, keys, checkpoint, listed).getValueJson(),
+              stored.getValueJson(),
               change.getValueJson(),
               Math.min(freeBytes, change.getValueJson().size() / VALUE_BYTES_PER_SPLICE_BYTE));
       if (splices != null) {
@@ -80,6 +88,15 @@ public final class StateSplicer {
                     .addAllSplices(splices));
       }
     }
+  }
+
+  private static @Nullable StateEntry findEntry(List<StateEntry> entries, String name) {
+    for (StateEntry entry : entries) {
+      if (entry.getKey().equals(name)) {
+        return entry;
+      }
+    }
+    return null;
   }
 
   private static boolean hasLargeValue(Commit.Builder commit) {

@@ -1,6 +1,8 @@
 package dev.surety.core.record;
 
-import java.nio.ByteBuffer;
+import com.google.protobuf.ByteString;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.HexFormat;
 
@@ -14,22 +16,23 @@ final class JsonSyntax {
   private static final int MAX_DEPTH = 1000;
 
   private static final int INVALID = -1;
-  private static final int END = 0;
   private static final long LOW_BITS = 0x0101010101010101L;
   private static final long HIGH_BITS = 0x8080808080808080L;
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
-  private final ByteBuffer bytes;
-  private final int length;
+  /** The text, and then a word of zeros. No token contains one, so no loop tests for the end. */
+  private final byte[] bytes;
 
-  private JsonSyntax(ByteBuffer json) {
-    bytes = json.slice().order(ByteOrder.LITTLE_ENDIAN);
-    length = bytes.limit();
+  private JsonSyntax(ByteString json) {
+    bytes = new byte[json.size() + Long.BYTES];
+    json.copyTo(bytes, 0);
   }
 
-  static boolean isOneValue(ByteBuffer json) {
+  static boolean isOneValue(ByteString json) {
     var syntax = new JsonSyntax(json);
     int index = syntax.skipValue(syntax.skipWhitespace(0), 0);
-    return index != INVALID && syntax.skipWhitespace(index) == syntax.length;
+    return index != INVALID && syntax.skipWhitespace(index) == json.size();
   }
 
   private int skipValue(int index, int depth) {
@@ -91,9 +94,8 @@ final class JsonSyntax {
 
   /** Stops at a quote, a backslash, a control character or the end. */
   private int skipUnescapedBytes(int start) {
-    int index = start;
-    for (; index <= length - Long.BYTES; index += Long.BYTES) {
-      long word = bytes.getLong(index);
+    for (int index = start; ; index += Long.BYTES) {
+      long word = (long) WORDS.get(bytes, index);
       // A subtraction sets the high bit of an ASCII byte only if that or a lower byte matches.
       long matches =
           (((word ^ (LOW_BITS * '"')) - LOW_BITS)
@@ -105,10 +107,6 @@ final class JsonSyntax {
         return index + Long.numberOfTrailingZeros(matches) / Byte.SIZE;
       }
     }
-    while (getByte(index) >= ' ' && getByte(index) != '"' && getByte(index) != '\\') {
-      index++;
-    }
-    return index;
   }
 
   private int skipEscape(int start) {
@@ -139,7 +137,7 @@ final class JsonSyntax {
 
   private int skipDigits(int start) {
     int index = start;
-    while (getByte(index) >= '0' && getByte(index) <= '9') {
+    while ((char) (bytes[index] - '0') <= 9) {
       index++;
     }
     return index > start ? index : INVALID;
@@ -164,8 +162,7 @@ final class JsonSyntax {
     return index;
   }
 
-  /** Returns {@link #END}, which no token may contain, beyond the last byte. */
   private int getByte(int index) {
-    return index < length ? Byte.toUnsignedInt(bytes.get(index)) : END;
+    return Byte.toUnsignedInt(bytes[index]);
   }
 }

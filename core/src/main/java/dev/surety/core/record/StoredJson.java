@@ -11,7 +11,7 @@ public final class StoredJson {
   /** Returns whether {@code json} is empty, or exactly one JSON value in UTF-8. */
   public static boolean isValid(ByteString json) {
     return json.isEmpty()
-        || (json.isValidUtf8() && JsonSyntax.isOneValue(json.asReadOnlyByteBuffer()));
+        || (json.isValidUtf8() && JsonSyntax.isOneValue(json));
   }
 
   /**

@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class HeadCache {
   private static final int MAX_PARSED_BYTES = 4 << 20;
+
+  /** Heads that are behind have this much more, because a delivery and a commit will read them. */
+  private static final int MAX_BEHIND_BYTES = 6 << 20;
 
   /** So few that a head is encoded while it is still in the processor's cache. */
   private static final int MAX_IDLE_COUNT = 32;
@@ -46,6 +50,14 @@ final class HeadCache {
     @Nullable StreamRecord newestRecord;
     int byteCount;
 
+    /** {@link #head} after the deploys since it was written, for {@link #updateVersion}. */
+    @Nullable StreamHead updatedHead;
+
+    long updateVersion;
+
+    /** It fell behind when such heads had no space left, and has had no delivery since. */
+    boolean overflowed;
+
     /** The store and the encoded heads have an older value. */
     boolean dirty;
 
@@ -61,7 +73,7 @@ final class HeadCache {
   private final PartitionMemory memory;
   private final LinkedHashMap<String, ParsedHead> parsedHeads = new LinkedHashMap<>();
 
-  /** The parsed heads that were last seen without pending work, oldest first. */
+  /** The parsed heads that were last seen without pending work or overflowed, oldest first. */
   private final Deque<ParsedHead> idleHeads = new ArrayDeque<>();
 
   /** In insertion order, so that a hit writes no reference in the old generation. */
@@ -69,6 +81,7 @@ final class HeadCache {
 
   private @Nullable ParsedHead lastUsed;
   private long parsedBytes;
+  private long behindBytes;
   private long encodedBytes;
   private long processedBytes;
 
@@ -104,6 +117,29 @@ final class HeadCache {
   }
 
   /**
+   * Returns the result of {@code update} for a stream's head, which is computed once for each head
+   * and {@code version}.
+   */
+  StreamHead getUpdatedHead(StreamKeys keys, long version, UnaryOperator<StreamHead> update) {
+    StreamHead head = getHead(keys);
+    ParsedHead parsed = findParsedHead(keys.getStream());
+    if (parsed == null) {
+      return update.apply(head);
+    }
+    if (parsed.updatedHead == null || parsed.updateVersion != version) {
+      StreamHead updated = update.apply(head);
+      if (parsed.updatedHead == null && updated.getGeneration() != head.getGeneration()) {
+        addBytes(parsed, CHECKPOINT_OVERHEAD_BYTES * (1 + updated.getCheckpointsCount()));
+      }
+      parsed.updatedHead = updated;
+      parsed.updateVersion = version;
+      evictExcessHeads();
+      return updated;
+    }
+    return parsed.updatedHead;
+  }
+
+  /**
    * @param newestRecord the stored record before {@code head}'s next offset, or null
    */
   void putHead(StreamKeys keys, StreamHead head, @Nullable StreamRecord newestRecord) {
@@ -112,6 +148,13 @@ final class HeadCache {
       parsed = addParsedHead(keys);
     }
     parsed.dirty = true;
+    if (head.getBehind() && !parsed.head.getBehind()) {
+      // Hosts take turns in this order, so a newer head must not evict an older one.
+      parsed.overflowed = behindBytes >= memory.scaleLimit(MAX_BEHIND_BYTES + MAX_PARSED_BYTES / 2);
+      parsedHeads.putLast(keys.getStream(), parsed);
+    } else {
+      parsed.overflowed = false;
+    }
     boolean keepsRecord = head.getNextOffset() == parsed.head.getNextOffset();
     setParsedHead(parsed, head, keepsRecord ? parsed.newestRecord : newestRecord);
   }
@@ -120,6 +163,20 @@ final class HeadCache {
   @Nullable StreamRecord findRecord(StreamKeys keys, long offset) {
     ParsedHead parsed = findParsedHead(keys.getStream());
     return parsed != null && offset == parsed.head.getNextOffset() - 1 ? parsed.newestRecord : null;
+  }
+
+  /** Keeps {@code record}, the stored one at {@code offset}, if a commit is about to read it. */
+  void offerRecord(StreamKeys keys, long offset, StreamRecord record) {
+    ParsedHead parsed = findParsedHead(keys.getStream());
+    if (parsed != null
+        && parsed.head.getBehind()
+        && offset == parsed.head.getNextOffset() - 1
+        && isSmall(record)) {
+      parsed.overflowed = false;
+      parsed.newestRecord = record;
+      addBytes(parsed, estimateBytes(record));
+      evictExcessHeads();
+    }
   }
 
   void evictRecord(StreamKeys keys) {
@@ -154,6 +211,7 @@ final class HeadCache {
     encodedHeads.clear();
     lastUsed = null;
     parsedBytes = 0;
+    behindBytes = 0;
     encodedBytes = 0;
   }
 
@@ -181,28 +239,45 @@ final class HeadCache {
 
   private void setParsedHead(ParsedHead parsed, StreamHead head, @Nullable StreamRecord record) {
     long maxBytes = memory.scaleLimit(MAX_PARSED_BYTES);
-    parsedBytes -= parsed.byteCount;
+    addBytes(parsed, -parsed.byteCount);
     parsed.head = head;
-    parsed.byteCount = estimateParsedBytes(head);
+    parsed.updatedHead = null;
+    int byteCount = estimateParsedBytes(head);
     // In a burst, the heads need the space, and a record would be promoted before its next read.
     if (record != null && parsedBytes < maxBytes / 2 && !isIdle(head) && isSmall(record)) {
       parsed.newestRecord = record;
-      parsed.byteCount += PARSED_OVERHEAD_BYTES + record.getSerializedSize();
+      byteCount += estimateBytes(record);
     } else {
       parsed.newestRecord = null;
     }
-    parsedBytes += parsed.byteCount;
-    if (!parsed.queued && isIdle(head)) {
+    addBytes(parsed, byteCount);
+    if (!parsed.queued && (isIdle(head) || parsed.overflowed)) {
       parsed.queued = true;
       idleHeads.addLast(parsed);
       if (idleHeads.size() > MAX_IDLE_COUNT) {
         evictIfIdle(idleHeads.removeFirst());
       }
     }
-    // One head stays whatever its size, or each of a step's lookups would parse it again.
-    while (parsedBytes > maxBytes && parsedHeads.size() > 1) {
+    evictExcessHeads();
+  }
+
+  private void addBytes(ParsedHead parsed, int byteCount) {
+    parsed.byteCount += byteCount;
+    parsedBytes += byteCount;
+    behindBytes += parsed.head.getBehind() ? byteCount : 0;
+  }
+
+  /** One head stays whatever its size, or each of a step's lookups would parse it again. */
+  private void evictExcessHeads() {
+    while (parsedBytes - Math.min(behindBytes, memory.scaleLimit(MAX_BEHIND_BYTES))
+            > memory.scaleLimit(MAX_PARSED_BYTES)
+        && parsedHeads.size() > 1) {
       evictHead(parsedHeads.firstEntry().getValue());
     }
+  }
+
+  private static int estimateBytes(StreamRecord record) {
+    return PARSED_OVERHEAD_BYTES + record.getSerializedSize();
   }
 
   private static int estimateParsedBytes(StreamHead head) {
@@ -227,7 +302,7 @@ final class HeadCache {
   private void evictIfIdle(ParsedHead parsed) {
     if (parsed.queued) {
       parsed.queued = false;
-      if (isIdle(parsed.head)) {
+      if (isIdle(parsed.head) || parsed.overflowed) {
         evictHead(parsed);
       }
     }
@@ -235,11 +310,12 @@ final class HeadCache {
 
   private void evictHead(ParsedHead parsed) {
     parsedHeads.remove(parsed.keys.getStream());
-    parsedBytes -= parsed.byteCount;
     if (parsed == lastUsed) {
       lastUsed = null;
     }
     writeIfDirty(parsed);
+    addBytes(parsed, -parsed.byteCount);
+    parsed.updatedHead = null;
     parsed.queued = false;
     parsed.head = StreamHead.getDefaultInstance(); // It can still be in idleHeads.
   }

@@ -38,6 +38,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** A partition's replicated state. Only appliers change it, which ArchitectureTest enforces. */
@@ -61,6 +62,11 @@ public final class PartitionState {
   private ArchiveState archive = ArchiveState.getDefaultInstance();
   private RetentionState retention = RetentionState.getDefaultInstance();
   private RestorePolicy restorePolicy = new RestorePolicy(0, 0);
+  private final UnaryOperator<StreamHead> headUpdater = head -> HeadUpdater.updateHead(this, head);
+
+  /** Grows with each change of the configuration or the deployments. */
+  private long headerChangeCount;
+
   private long appliedIndex;
   private long entryIndex;
   private int entryFeatureVersion = FeatureVersions.LATEST;
@@ -246,7 +252,8 @@ public final class PartitionState {
 
   /** Returns the head as of the latest deploy, also for a stream that has no record. */
   public StreamHead getHead(StreamKeys keys) {
-    return HeadUpdater.updateHead(this, heads.getHead(keys));
+    long version = headerChangeCount << Integer.SIZE | entryFeatureVersion;
+    return heads.getUpdatedHead(keys, version, headUpdater);
   }
 
   /** Returns the cost of all reads of heads so far, in the unit of a leader's WorkBudget. */
@@ -436,6 +443,7 @@ public final class PartitionState {
   }
 
   private void indexConfiguration() {
+    headerChangeCount++;
     for (ProviderDefinition provider : getConfiguration().getProvidersList()) {
       indexProvider(provider);
     }

@@ -59,9 +59,11 @@ public final class StreamLog {
     StreamRecord record = heads.findRecord(keys, offset);
     if (record == null) {
       record = store.get(keys.createKey(Table.RECORDS, offset), StreamRecord.parser());
-    }
-    if (record == null) {
-      requireRetained(keys, offset);
+      if (record == null) {
+        requireRetained(keys, offset);
+      } else {
+        heads.offerRecord(keys, offset, record);
+      }
     }
     return record;
   }

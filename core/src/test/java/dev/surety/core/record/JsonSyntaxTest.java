@@ -41,7 +41,7 @@ class JsonSyntaxTest {
       }
       ByteString json = ByteString.copyFromUtf8(text.toString());
 
-      boolean isValid = JsonSyntax.isOneValue(json.asReadOnlyByteBuffer());
+      boolean isValid = JsonSyntax.isOneValue(json);
 
       assertThat(isValid).as(text::toString).isEqualTo(parseWithJackson(json.toStringUtf8()));
       validCount += isValid ? 1 : 0;

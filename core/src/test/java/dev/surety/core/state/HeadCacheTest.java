@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.UnaryOperator;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
@@ -56,6 +57,42 @@ class HeadCacheTest {
     }
   }
 
+  @Test
+  void updatesEachHeadOnceForEachVersion() {
+    var cache =
+        new HeadCache(new BufferedStore(new MemoryStore(), 1), PartitionMemory.createUnlimited());
+    var keys = new StreamKeys("stream");
+    List<Long> updatedOffsets = new ArrayList<>();
+    UnaryOperator<StreamHead> update =
+        head -> {
+          updatedOffsets.add(head.getNextOffset());
+          return head.toBuilder().setGeneration(updatedOffsets.size()).build();
+        };
+    cache.putHead(keys, StreamHead.newBuilder().setNextOffset(1).build(), null);
+
+    assertThat(cache.getUpdatedHead(keys, 7, update).getGeneration()).isEqualTo(1);
+    assertThat(cache.getUpdatedHead(keys, 7, update).getGeneration()).isEqualTo(1);
+    assertThat(cache.getUpdatedHead(keys, 8, update).getGeneration()).isEqualTo(2);
+    cache.putHead(keys, StreamHead.newBuilder().setNextOffset(2).build(), null);
+    assertThat(cache.getUpdatedHead(keys, 8, update).getNextOffset()).isEqualTo(2);
+    assertThat(updatedOffsets).containsExactly(1L, 1L, 2L);
+  }
+
+  @Test
+  void keepsTheOldestHeadsOfABacklogParsed() {
+    var cache =
+        new HeadCache(new BufferedStore(new MemoryStore(), 1), PartitionMemory.createUnlimited());
+    StreamHead head = StreamHead.newBuilder().setNextOffset(1).setBehind(true).build();
+    for (int index = 0; index < 50_000; index++) {
+      cache.putHead(new StreamKeys("stream-" + index), head, null);
+    }
+
+    for (int index = 0; index < 8_000; index++) {
+      assertThat(cache.getHead(new StreamKeys("stream-" + index))).isSameAs(head);
+    }
+    assertThat(cache.getHead(new StreamKeys("stream-10000"))).isNotSameAs(head).isEqualTo(head);
+  }
+
   /** The heads are large enough to overflow both tiers, and often keep their size. */
   @Property(tries = 3)
   void returnsAndStoresTheLatestHeadThroughEvictions(@ForAll long seed) {
@@ -73,6 +110,7 @@ class HeadCacheTest {
             keys,
             StreamHead.newBuilder()
                 .setNextOffset(step)
+                .setBehind(random.nextBoolean())
                 .addCheckpoints(Checkpoint.newBuilder().setProcessorId(padding))
                 .build(),
             null);
