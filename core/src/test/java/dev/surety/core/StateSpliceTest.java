@@ -56,7 +56,8 @@ class StateSpliceTest {
 
     assertThat(fixture.deliveries.getLast().getStateIncluded()).isTrue();
     assertThat(getLastCommit().getSplicedValuesCount()).isEqualTo(1);
-    assertThat(readKeys).containsOnlyOnce(KEYS.createKey(Table.SPILLED_STATE, "main", "a").getBytes());
+    assertThat(readKeys)
+        .containsOnlyOnce(KEYS.createKey(Table.SPILLED_STATE, "main", "a").getBytes());
   }
 
   @Test

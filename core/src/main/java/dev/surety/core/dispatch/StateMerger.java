@@ -55,7 +55,8 @@ public final class StateMerger {
   }
 
   /** Sets the splices of a small commit, or over several tasks the totals of a large one. */
-  void prepareCommit(String stream, Commit.Builder commit, List<StateEntry> storedEntries, Runnable onPrepared) {
+  void prepareCommit(
+      String stream, Commit.Builder commit, List<StateEntry> storedEntries, Runnable onPrepared) {
     if (commit.getEncodedStateChanges().isEmpty()) {
       splicer.spliceChanges(context.state(), stream, commit, storedEntries);
       onPrepared.run();

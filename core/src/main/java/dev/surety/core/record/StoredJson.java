@@ -10,8 +10,7 @@ public final class StoredJson {
 
   /** Returns whether {@code json} is empty, or exactly one JSON value in UTF-8. */
   public static boolean isValid(ByteString json) {
-    return json.isEmpty()
-        || (json.isValidUtf8() && JsonSyntax.isOneValue(json));
+    return json.isEmpty() || (json.isValidUtf8() && JsonSyntax.isOneValue(json));
   }
 
   /**

@@ -42,8 +42,8 @@ final class BalsaProjects {
   }
 
   /**
-   * @param production whether the workspace processor or the counter processors get the events,
-   *     and not the relay
+   * @param production whether the workspace processor or the counter processors get the events, and
+   *     not the relay
    */
   BalsaProjects(Testbed testbed, BenchOptions options, boolean production) {
     this(testbed, options, production, RESIDENT_HOST_COUNT);

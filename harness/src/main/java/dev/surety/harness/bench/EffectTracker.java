@@ -45,8 +45,8 @@ public final class EffectTracker {
     }
 
     /**
-     * Gives an event the time of the last of its effects. Call it
-     * before the next {@link EffectTracker#readLog}.
+     * Gives an event the time of the last of its effects. Call it before the next {@link
+     * EffectTracker#readLog}.
      */
     void setEffectsPerEvent(int count) {
       effectsPerEvent = count;

@@ -98,7 +98,8 @@ final class ResumeMeter {
     int heldCount = Math.ceilDiv(projects.getResidentStreams().getCount(), HELD_STREAM_STRIDE);
     long holdBeforeMs = System.currentTimeMillis() - MAX_CLOCK_OFFSET_MS;
     TrackedRun held =
-        projects.startProbes(projects.createHeldProbes(HELD_STREAM_STRIDE, holdBeforeMs), heldCount);
+        projects.startProbes(
+            projects.createHeldProbes(HELD_STREAM_STRIDE, holdBeforeMs), heldCount);
     testbed.waitForSetup("the appends of the held events", held.getRun()::isComplete);
     Waits.sleep(DELIVERY_DELAY);
 
