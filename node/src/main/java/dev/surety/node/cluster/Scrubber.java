@@ -35,7 +35,7 @@ public final class Scrubber implements AutoCloseable {
 
   private interface Check {
     /** Returns the nanoseconds that the rate limit allots to the bytes that were read. */
-    long checkReplica(int partition, ScrubbedReplica replica);
+    long checkReplica(int partition, ScrubbedReplica replica, BackgroundPacer pacer);
   }
 
   private final ReplicaSet replicas;
@@ -53,7 +53,7 @@ public final class Scrubber implements AutoCloseable {
     threads.start(
         () ->
             runPasses(
-                (_, replica) -> verifyFiles(replica),
+                (_, replica, pacer) -> verifyFiles(replica, pacer),
                 () -> finishedAtMs = System.currentTimeMillis()));
     threads.start(() -> runPasses(this::compareRanges, () -> {}));
   }
@@ -70,21 +70,26 @@ public final class Scrubber implements AutoCloseable {
 
   private void runPasses(Check check, Runnable onPassEnd) {
     long passNs = 0;
-    while (pauseFor(Math.clamp(PAUSE_FACTOR * passNs, MIN_PAUSE.toNanos(), MAX_PAUSE.toNanos()))) {
+    var pacer = new BackgroundPacer(this::sumBusyNs, this::pauseFor);
+    while (pacer.awaitNextStep(Math.clamp(PAUSE_FACTOR * passNs, MIN_PAUSE.toNanos(), MAX_PAUSE.toNanos()))) {
       // In random order, so that frequent restarts exclude no partition.
       List<ReplicaStatus> statuses = new ArrayList<>(replicas.listStatuses());
       Collections.shuffle(statuses);
-      passNs = statuses.stream().mapToLong(status -> runCheck(check, status.getPartition())).sum();
+      passNs = statuses.stream().mapToLong(status -> runCheck(check, status.getPartition(), pacer)).sum();
       onPassEnd.run();
     }
   }
 
-  private long runCheck(Check check, int partition) {
+  private long sumBusyNs() {
+    return replicas.listStatuses().stream().mapToLong(ReplicaStatus::getBusyNs).sum();
+  }
+
+  private long runCheck(Check check, int partition, BackgroundPacer pacer) {
     if (!(replicas.getReplica(partition) instanceof ScrubbedReplica replica)) {
       return 0;
     }
     try {
-      return check.checkReplica(partition, replica);
+      return check.checkReplica(partition, replica, pacer);
     } catch (RuntimeException e) {
       LOG.debug("The scrub of partition {} ended early", partition, e);
       replicas.reportDamage(partition, replica, e);
@@ -92,12 +97,12 @@ public final class Scrubber implements AutoCloseable {
     }
   }
 
-  private long verifyFiles(ScrubbedReplica replica) {
+  private long verifyFiles(ScrubbedReplica replica, BackgroundPacer pacer) {
     long totalNs = 0;
     for (Path file : replica.listTableFiles().join()) {
       long delayNs = computeDelayNs(file.toFile().length(), VERIFIED_BYTES_PER_SECOND);
       totalNs += delayNs;
-      if (!pauseFor(delayNs)) {
+      if (!pacer.awaitNextStep(delayNs)) {
         break;
       }
       try {
@@ -111,7 +116,7 @@ public final class Scrubber implements AutoCloseable {
     return totalNs;
   }
 
-  private long compareRanges(int partition, ScrubbedReplica replica) {
+  private long compareRanges(int partition, ScrubbedReplica replica, BackgroundPacer pacer) {
     long totalNs = 0;
     ByteString fromKey = ByteString.EMPTY;
     int attemptCount = 0;
@@ -122,7 +127,7 @@ public final class Scrubber implements AutoCloseable {
         fromKey = agreed.getNextKey();
         long delayNs = computeDelayNs(agreed.getByteCount(), COMPARED_BYTES_PER_SECOND);
         totalNs += delayNs;
-        if (!pauseFor(delayNs) || fromKey.isEmpty()) {
+        if (!pacer.awaitNextStep(delayNs) || fromKey.isEmpty()) {
           break;
         }
       }
