@@ -147,6 +147,29 @@ class DeferredEntriesTest {
     assertThat(follower.getState().getAppliedIndex()).isStrictlyBetween(1L, 10L);
   }
 
+  @Test
+  void asksForNoEntryThatWouldMakeTheChangesInTransitUseless() {
+    FlushedChanges changes = appendAndFlush(0);
+    while (deferred.getRemainingBytes() > 0) {
+      appendAndFlush(1 << 20);
+      deliverEntries();
+    }
+    assertThat(follower.getState().getAppliedIndex()).isZero();
+
+    deliverChanges(changes);
+
+    assertThat(follower.getState().getAppliedIndex()).isEqualTo(changes.getAppliedIndex());
+  }
+
+  @Test
+  void asksForEveryEntryOfTheChangesThatHaveArrived() {
+    deliverChanges(appendAndFlush(0));
+    deferred.addEntry(1, leader.entries.getFirst().toByteString(), 0);
+    runUntilIdle();
+
+    assertThat(deferred.getRemainingBytes()).isEqualTo(Long.MAX_VALUE);
+  }
+
   private FlushedChanges appendAndFlush(int dataBytes) {
     leader.append(
         "stream",

@@ -106,9 +106,10 @@ public final class StateMachine {
     state.setAppliedIndex(index);
     lastBatch = batch;
     state.store.releaseWrittenChanges();
+    int bufferCount = flushListener == null ? 1 : memory.getLeaderBufferCount();
     if (state.store.hasSpilled()
-        || state.store.getBufferedKeyCount() >= memory.scaleLimit(MAX_BUFFERED_KEY_COUNT)
-        || state.store.getBufferedBytes() >= memory.getBufferBytes()) {
+        || state.store.getBufferedKeyCount() >= memory.scaleLimit(bufferCount * MAX_BUFFERED_KEY_COUNT)
+        || state.store.getBufferedBytes() >= (long) bufferCount * memory.getBufferBytes()) {
       flushChanges();
     }
     return results;
@@ -172,7 +173,7 @@ public final class StateMachine {
             .setAppliedIndex(state.getAppliedIndex());
     long maxBytes =
         Math.min(
-            2L * memory.getBufferBytes(),
+            (1L + memory.getLeaderBufferCount()) * memory.getBufferBytes(),
             (long) MAX_SENT_BYTES_PER_KEY * state.store.getBufferedKeyCount());
     if (!state.store.hasSpilled() && state.store.getBufferedBytes() <= maxBytes) {
       changes

@@ -18,6 +18,8 @@ public final class PartitionMemory {
   public final ResourceBudget stateLoads;
   public final ResourceBudget waits;
   private final long totalBufferBytes;
+  private volatile int leaderCount;
+  private volatile int replicaCount;
   private volatile int bufferBytes = MAX_BUFFER_BYTES;
 
   /** Uses pools of its own, for a heap of {@code heapBytes}. */
@@ -42,6 +44,7 @@ public final class PartitionMemory {
   }
 
   public void setReplicaCount(int replicaCount) {
+    this.replicaCount = replicaCount;
     long shareBytes = totalBufferBytes / replicaCount;
     bufferBytes = Math.clamp(shareBytes, MIN_BUFFER_BYTES, MAX_BUFFER_BYTES);
   }
@@ -49,6 +52,20 @@ public final class PartitionMemory {
   /** Returns the size at which a replica flushes its write buffer. */
   public int getBufferBytes() {
     return bufferBytes;
+  }
+
+  /** Takes 1 when a replica starts to lead, and -1 when it stops. */
+  public synchronized void addLeaders(int count) {
+    leaderCount += count;
+  }
+
+  /**
+   * Returns how many write buffers a leader fills before it flushes. A follower that installs
+   * changes buffers none, so each leader also gets the share of one follower, unless the heap is
+   * small.
+   */
+  public int getLeaderBufferCount() {
+    return bufferBytes >= MAX_BUFFER_BYTES / 2 && 2 * leaderCount <= replicaCount ? 2 : 1;
   }
 
   /** Returns the size at which a replica writes changes before the end of their log entry. */

@@ -21,8 +21,10 @@ public final class DeferredEntries {
   /** With a write buffer of full size. A larger entry is applied at once. */
   public static final int MAX_DEFERRED_BYTES = 12 << 20;
 
+  /** A further change set replaces the oldest. */
+  public static final int MAX_WAITING_CHANGES_COUNT = 2;
+
   private static final int ENTRY_OVERHEAD_BYTES = 128;
-  private static final int MAX_WAITING_CHANGES_COUNT = 2;
 
   /** While the store has a backlog, the log delivers nothing, which bounds the entries. */
   private static final long BACKLOG_POLL_INTERVAL_NS = 5_000_000;
@@ -62,9 +64,22 @@ public final class DeferredEntries {
     return batchBytes + ENTRY_OVERHEAD_BYTES;
   }
 
-  /** A leader flushes after entries of this size, which leaves room for as many during transit. */
+  /** A leader flushes after entries of this size, so that a follower can defer all of them. */
   int getMaxUnflushedBytes() {
-    return machine.getMemory().scaleLimit(MAX_DEFERRED_BYTES) / 2;
+    return machine.getMemory().scaleLimit(MAX_DEFERRED_BYTES) / 4 * 3;
+  }
+
+  /**
+   * Returns the size of the entries that may be added before the others should stay in the log. To
+   * exceed {@link #MAX_DEFERRED_BYTES} would apply an entry, and so make the changes in transit
+   * useless. There is no limit if only further entries let it advance.
+   */
+  public long getRemainingBytes() {
+    FlushedChanges changes = waitingChanges.peekFirst();
+    if (changes != null && !mustReplay() && changes.getAppliedIndex() > getLastIndex()) {
+      return Long.MAX_VALUE;
+    }
+    return machine.getMemory().scaleLimit(MAX_DEFERRED_BYTES) / 8 * 7 - deferredBytes;
   }
 
   /** Returns the index of the last entry that is applied or deferred. */

@@ -59,6 +59,7 @@ public final class Partition {
   private final Map<Long, Reconciler> pastReconcilers = new HashMap<>();
 
   private final EvidenceOutbox outbox;
+  private final FlushSchedule flushes;
   private StateMachine machine;
   private DeferredEntries deferred;
   private @Nullable PartitionLeader leader;
@@ -67,11 +68,8 @@ public final class Partition {
   private boolean configuring;
   private boolean hasLargeChange;
   private long nextConfigureNs = Long.MIN_VALUE;
-  private long nextFlushNs;
+  private long nextCleanupNs = Long.MIN_VALUE;
   private long receivedIndexAtFlush;
-
-  /** What the followers hold of this leader's entries until its next flush. */
-  private long unflushedEntryBytes;
 
   public Partition(int index, BaseStore store, PartitionPorts ports) {
     this(index, store, ports, PartitionSettings.DEFAULT);
@@ -83,8 +81,8 @@ public final class Partition {
     this.settings = settings;
     outbox = new EvidenceOutbox(ports);
     machine = new StateMachine(store, ports.process().bootId(), settings.memory());
-    deferred = createDeferredEntries(machine, settings);
-    nextFlushNs = ports.clock().getMonotonicNs() + settings.flushInterval().toNanos();
+    flushes = new FlushSchedule(settings.flushInterval(), ports.clock().getMonotonicNs());
+    deferred = createDeferredEntries(machine, flushes);
   }
 
   /** Returns this replica's state, which on a follower may be stale. */
@@ -112,6 +110,11 @@ public final class Partition {
 
   public long getDeferredBytes() {
     return deferred.getDeferredBytes();
+  }
+
+  /** See {@link DeferredEntries#getRemainingBytes}. */
+  public long getRemainingDeferredBytes() {
+    return deferred.getRemainingBytes();
   }
 
   /** Takes an encoded CommandBatch that was committed in another leader's term. */
@@ -143,14 +146,15 @@ public final class Partition {
       return;
     }
     PartitionLeader current = leader;
-    unflushedEntryBytes +=
-        current == null ? 0 : DeferredEntries.measureEntry(batch.getSerializedSize());
+    if (current != null) {
+      flushes.addEntry(DeferredEntries.measureEntry(batch.getSerializedSize()));
+    }
     List<CommandResult> results =
         machine.applyBatch(logIndex, batch, current == null ? StateObserver.NONE : current);
     if (current != null && attachment != null) {
       current.context.batcher().completeBatch(attachment, results);
     }
-    if (current != null && unflushedEntryBytes >= deferred.getMaxUnflushedBytes()) {
+    if (current != null && flushes.getEntryBytes() >= deferred.getMaxUnflushedBytes()) {
       machine.flushChanges();
     }
   }
@@ -164,7 +168,7 @@ public final class Partition {
   public void replaceStore(BaseStore store) {
     stopLeading();
     machine = new StateMachine(store, ports.process().bootId(), settings.memory());
-    deferred = createDeferredEntries(machine, settings);
+    deferred = createDeferredEntries(machine, flushes);
   }
 
   /** Requires every entry of earlier terms to be received. */
@@ -172,10 +176,10 @@ public final class Partition {
     stopLeading();
     applyDeferredBatches();
     machine.flushChanges();
-    unflushedEntryBytes = 0;
+    flushes.recordFlush(ports.clock().getMonotonicNs());
     machine.setFlushListener(
         changes -> {
-          unflushedEntryBytes = 0;
+          flushes.recordFlush(ports.clock().getMonotonicNs());
           log.sendChanges(changes);
         });
     // Brings the followers to the index at which this term's first changes start.
@@ -213,6 +217,7 @@ public final class Partition {
           }
         });
     leader = started;
+    settings.memory().addLeaders(1);
   }
 
   /** Fails the pending requests. Calls in flight still finish. */
@@ -220,6 +225,8 @@ public final class Partition {
     PartitionLeader stopped = leader;
     leader = null;
     if (stopped != null) {
+      settings.memory().addLeaders(-1);
+      flushes.recordFlush(ports.clock().getMonotonicNs());
       machine.setFlushListener(null);
       stopped.close();
       pastReconcilers.put(stopped.context.term(), stopped.reconciler);
@@ -328,15 +335,18 @@ public final class Partition {
 
   private long runReplicaWork() {
     long nowNs = ports.clock().getMonotonicNs();
-    if (nowNs >= nextFlushNs) {
-      nextFlushNs = nowNs + settings.flushInterval().toNanos();
+    if (flushes.takeDueFlush(nowNs)) {
       machine.flushChanges();
       if (receivedIndexAtFlush == getReceivedIndex()) {
         machine.shrinkEmptyBuffers();
       }
       receivedIndexAtFlush = getReceivedIndex();
+    }
+    if (!pastReconcilers.isEmpty() && nowNs >= nextCleanupNs) {
+      nextCleanupNs = nowNs + settings.flushInterval().toNanos();
       pastReconcilers.values().removeIf(past -> !past.hasCallInFlight());
     }
+    long nextFlushNs = flushes.getDueNs();
     PartitionLeader current = leader;
     if (current == null) {
       return Math.min(nextFlushNs, deferred.runPending(nowNs));
@@ -406,8 +416,8 @@ public final class Partition {
   }
 
   private static DeferredEntries createDeferredEntries(
-      StateMachine machine, PartitionSettings settings) {
-    return new DeferredEntries(machine, settings.flushInterval().plusSeconds(3));
+      StateMachine machine, FlushSchedule flushes) {
+    return new DeferredEntries(machine, flushes.getMaxDelay().plusSeconds(3));
   }
 
   /**
