@@ -8,16 +8,26 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The one thread that writes a node's log. All groups' records that arrive during one fdatasync
- * share the next write and fdatasync. Thread-safe.
+ * share the next write and fdatasync. Large writes also wait for each other. Thread-safe.
  */
 final class LogWriter implements AutoCloseable {
   private static final int MAX_BATCH_BYTES = 16 << 20;
   private static final long SYNC_TIME_RETENTION_NS = TimeUnit.SECONDS.toNanos(1);
+
+  /** A smaller write never waits, because it can be a step of one event or of a lagging lane. */
+  private static final int MIN_DELAYED_BYTES = 2 << 10;
+
+  /** A larger write repays an fdatasync by itself. */
+  private static final int MAX_DELAYED_BYTES = 256 << 10;
+
+  private static final long SYNC_INTERVAL_NS_PER_BYTE = 1_000;
+  private static final long MAX_SYNC_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(6);
 
   /** Runs between two batches, so it sees every earlier write and no later one. */
   interface Task {
@@ -36,12 +46,29 @@ final class LogWriter implements AutoCloseable {
   private final BlockingQueue<Object> queue = new LinkedBlockingQueue<>();
 
   private volatile Sync lastSync = new Sync(System.nanoTime(), 0, false);
+  private final Thread thread;
+
+  /** While the writer waits for more writes, the interval after the last sync at which it stops. */
+  private volatile long awaitedIntervalNs;
+
   private boolean isClosed;
   private boolean isRunning = true;
 
   LogWriter(WriteAheadLog wal) {
     this.wal = wal;
-    Thread.ofPlatform().daemon().name("raft-log-writer").start(this::runWriter);
+    thread = Thread.ofPlatform().daemon().name("raft-log-writer").unstarted(this::runWriter);
+    thread.start();
+  }
+
+  /**
+   * Returns how long after the start of the previous fdatasync a write of {@code byteCount} needs
+   * its own. An fdatasync and its acknowledgements cost as much as hundreds of KiB, and large
+   * entries come from busy leaders. So those of several groups share one.
+   */
+  static long computeSyncIntervalNs(int byteCount) {
+    return byteCount < MIN_DELAYED_BYTES || byteCount > MAX_DELAYED_BYTES
+        ? 0
+        : Math.min(MAX_SYNC_INTERVAL_NS, SYNC_INTERVAL_NS_PER_BYTE * byteCount);
   }
 
   void submitWrite(Write write) {
@@ -76,7 +103,34 @@ final class LogWriter implements AutoCloseable {
   }
 
   private synchronized boolean offerItem(Object item) {
-    return !isClosed && queue.add(item);
+    if (isClosed) {
+      return false;
+    }
+    queue.add(item);
+    long awaitedNs = awaitedIntervalNs;
+    if (awaitedNs > 0 && getSyncIntervalNs(item) < awaitedNs) {
+      LockSupport.unpark(thread);
+    }
+    return true;
+  }
+
+  private static long getSyncIntervalNs(Object item) {
+    return item instanceof Write write
+        ? computeSyncIntervalNs(WriteAheadLog.sumSizes(write.records()))
+        : 0;
+  }
+
+  /** Returns once {@code first} or a queued item needs its fdatasync. */
+  private void awaitMoreWrites(Write first) {
+    long intervalNs = getSyncIntervalNs(first);
+    while (System.nanoTime() - lastSync.startNs() < intervalNs) {
+      awaitedIntervalNs = intervalNs; // Before the scan, so that no item is missed.
+      for (Object item : queue) {
+        intervalNs = Math.min(intervalNs, getSyncIntervalNs(item));
+      }
+      LockSupport.parkNanos(lastSync.startNs() + intervalNs - System.nanoTime());
+    }
+    awaitedIntervalNs = 0;
   }
 
   private void runWriter() {
@@ -84,6 +138,7 @@ final class LogWriter implements AutoCloseable {
       while (isRunning) {
         Object item = queue.take();
         if (item instanceof Write write) {
+          awaitMoreWrites(write);
           writeBatch(write);
         } else {
           ((Runnable) item).run();
