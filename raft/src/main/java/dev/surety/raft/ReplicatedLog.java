@@ -40,6 +40,9 @@ public interface ReplicatedLog extends AutoCloseable {
   /** Returns the node ids of the group's voters as far as this replica knows. */
   Set<String> getVoterIds();
 
+  /** Returns the voters, and the nodes that a running {@link #changeVoters} catches up. */
+  Set<String> getReplicaIds();
+
   /** Returns why this replica may not vote yet, in words for an operator, or null if it may. */
   @Nullable String getQuarantineReason();
 

@@ -45,25 +45,25 @@ final class ChangeSender {
     this.network = network;
   }
 
-  void sendChanges(FlushedChanges changes, Set<String> voterIds) {
+  void sendChanges(FlushedChanges changes, Set<String> replicaIds) {
     ByteString header = encodeHeader(changes);
     ByteString message = header.concat(changes.getChanges());
     long messageId = ThreadLocalRandom.current().nextLong();
-    for (String voterId : voterIds) {
-      if (voterId.equals(nodeId)) {
+    for (String replicaId : replicaIds) {
+      if (replicaId.equals(nodeId)) {
         continue;
       }
-      var pending = transfers.computeIfAbsent(voterId, _ -> new ArrayDeque<>());
+      var pending = transfers.computeIfAbsent(replicaId, _ -> new ArrayDeque<>());
       pending.removeIf(CompletableFuture::isDone);
       if (pending.size() < MAX_TRANSFER_COUNT) {
         CompletableFuture<?> previous =
             pending.isEmpty() ? CompletableFuture.completedFuture(null) : pending.getLast();
         pending.addLast(
             previous
-                .thenCompose(_ -> sendParts(voterId, messageId, message, 0))
+                .thenCompose(_ -> sendParts(replicaId, messageId, message, 0))
                 .exceptionally(_ -> null));
       } else {
-        sendParts(voterId, messageId, header, 0);
+        sendParts(replicaId, messageId, header, 0);
       }
     }
   }

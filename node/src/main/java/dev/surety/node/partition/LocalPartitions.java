@@ -303,17 +303,10 @@ public final class LocalPartitions implements LocalLeaders {
     FlushedChangesPart part = Messages.parseMessage(FlushedChangesPart.parser(), request);
     boolean fits = part.getMessageSize() <= MAX_RECEIVED_BUFFER_COUNT * memory.getBufferBytes();
     FlushedChanges changes = fits ? changeAssembler.addPart(part) : null;
-    if (changes == null) {
+    if (changes == null || part.getPartition() < 0 || part.getPartition() >= getCount()) {
       return CompletableFuture.completedFuture(new byte[0]);
     }
-    var reply = new CompletableFuture<byte[]>();
-    postTask(
-        part.getPartition(),
-        partition -> {
-          partition.offerChanges(changes);
-          reply.complete(new byte[0]);
-        });
-    return reply;
+    return runtimes.get(part.getPartition()).addChanges(changes).handle((_, _) -> new byte[0]);
   }
 
   private CompletableFuture<byte[]> answerProbe(String senderId, byte[] request) {

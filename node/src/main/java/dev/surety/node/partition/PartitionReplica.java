@@ -93,6 +93,7 @@ final class PartitionReplica implements ScrubbedReplica, PurgedReplica {
     this.resources = resources;
     this.observer = observer;
     this.memory = memory;
+    runtime.enableSpooling(() -> resources.createSpoolFile(directory));
     maxQueuedBytes = memory.scaleLimit(MAX_QUEUED_BYTES);
     termDependencies =
         new TermLog.Dependencies(
@@ -256,7 +257,14 @@ final class PartitionReplica implements ScrubbedReplica, PurgedReplica {
   public boolean canAcceptEntries() {
     RocksStore current = store;
     return queuedBytes < maxQueuedBytes
+        && (queuedBytes < runtime.getRemainingDeferredBytes() || !hasOtherLeader())
         && (current == null || current.hasCapacity(memory.getBufferBytes()));
+  }
+
+  /** Only another node sends changes, and an elected replica needs every entry to lead. */
+  private boolean hasOtherLeader() {
+    String leaderId = log == null ? null : log.getLeaderId();
+    return leaderId != null && !leaderId.equals(runtime.getNodeId());
   }
 
   /** A replica's own bounds admit one entry of any size, so a larger one needs the node's. */

@@ -10,8 +10,10 @@ import dev.surety.core.store.MemoryStore;
 import dev.surety.node.FailureHandler;
 import dev.surety.node.PartitionThread;
 import dev.surety.node.storage.CorruptStateException;
+import dev.surety.node.storage.SpoolFile;
 import dev.surety.node.storage.StoreStoppedException;
 import dev.surety.protocol.ClusterConfiguration;
+import dev.surety.protocol.FlushedChanges;
 import dev.surety.protocol.PartitionRequest;
 import dev.surety.protocol.PartitionResponse;
 import io.netty.channel.EventLoop;
@@ -19,6 +21,7 @@ import io.vertx.core.Context;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,11 +30,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class PartitionRuntime {
   private final int index;
+  private final String nodeId;
   private final Clock clock;
   private final PartitionLoop loop;
   private final Partition partition;
   private final FailureHandler failures;
   private @Nullable PartitionReplica replica;
+  private @Nullable ChangeQueue changeQueue;
   private ClusterConfiguration reportedConfiguration = ClusterConfiguration.getDefaultInstance();
   private final Consumer<ClusterConfiguration> onConfiguration;
   private volatile boolean leading;
@@ -54,7 +59,37 @@ final class PartitionRuntime {
     this.loop = new PartitionLoop(context, clock, this::runPending, this::handleFailure);
     PartitionPorts ports = createPorts.apply(loop);
     loop.shareLoopWith(ports.providers());
+    this.nodeId = ports.nodeId();
     this.partition = new Partition(index, new MemoryStore(), ports, settings);
+  }
+
+  String getNodeId() {
+    return nodeId;
+  }
+
+  /** Lets the partition take a leader's changes. Only the first call has an effect. */
+  void enableSpooling(Supplier<SpoolFile> createFile) {
+    postTask(
+        _ -> {
+          if (changeQueue == null) {
+            changeQueue = new ChangeQueue(loop, createFile, partition::offerChanges);
+          }
+        });
+  }
+
+  /** The result completes once the partition can take the next changes. */
+  CompletableFuture<?> addChanges(FlushedChanges changes) {
+    return callTask(
+            _ ->
+                changeQueue == null
+                    ? CompletableFuture.completedFuture(null)
+                    : changeQueue.addChanges(changes, clock.getMonotonicNs()))
+        .thenCompose(added -> added);
+  }
+
+  /** Called on the partition's thread. */
+  long getRemainingDeferredBytes() {
+    return partition.getRemainingDeferredBytes();
   }
 
   /** Thread-safe, and possibly stale. */
@@ -104,6 +139,9 @@ final class PartitionRuntime {
   void attachReplica(PartitionReplica owner, BaseStore store) {
     partition.replaceStore(store);
     replica = owner;
+    if (changeQueue != null) {
+      changeQueue.repeatOffers();
+    }
   }
 
   /** Called on the partition's thread. Afterwards nothing reads or writes the replica's store. */
@@ -123,7 +161,14 @@ final class PartitionRuntime {
     if (replica != null) {
       replica.recordProgress(partition);
     }
-    return partition.runPending();
+    if (changeQueue == null) {
+      return partition.runPending();
+    }
+    long appliedIndex = partition.getAppliedIndex();
+    changeQueue.offerNextChanges(appliedIndex, clock.getMonotonicNs());
+    long wakeNs = partition.runPending();
+    // Installed changes make room for the next ones.
+    return partition.getAppliedIndex() == appliedIndex ? wakeNs : clock.getMonotonicNs();
   }
 
   /** Any other exception is a bug that may have left the state half changed. */

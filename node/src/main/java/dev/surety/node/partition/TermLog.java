@@ -65,7 +65,7 @@ final class TermLog implements LeaderLog, ArchivedLog {
 
   @Override
   public void sendChanges(FlushedChanges changes) {
-    replica.changeSender().sendChanges(changes, replicatedLog.getVoterIds());
+    replica.changeSender().sendChanges(changes, replicatedLog.getReplicaIds());
   }
 
   @Override

@@ -137,7 +137,7 @@ public final class DataDirectory implements AutoCloseable {
   /** What a crash has left of a database can have data that is erased later. */
   private static void deleteLeftovers(Path stateDirectory) throws IOException {
     for (Path path : DurableFiles.listDirectory(stateDirectory)) {
-      if (path.getFileName().toString().matches(".*\\.(deleted|new|checkpoint)")) {
+      if (path.getFileName().toString().matches(".*\\.(deleted|new|checkpoint|spool)")) {
         DurableFiles.deleteRecursively(path);
       }
     }

@@ -5,8 +5,12 @@ import java.util.List;
 import java.util.Properties;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import org.rocksdb.AbstractEventListener;
@@ -64,6 +68,10 @@ public final class RocksResources implements AutoCloseable {
   final ExecutorService verificationThread =
       Executors.newSingleThreadExecutor(
           Thread.ofPlatform().name("snapshot-verifier").daemon().factory());
+
+  /** Needs no shutdown, because its thread ends when it is idle. */
+  private final Executor spoolThread =
+      new ThreadPoolExecutor(0, 1, 10, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), Thread.ofPlatform().name("change-spool").daemon().factory());
 
   /**
    * RocksDB's own recovery from ENOSPC waits for a flush that it keeps rescheduling, and then
@@ -137,6 +145,11 @@ public final class RocksResources implements AutoCloseable {
   /** Returns the space that a compaction of the largest database would need. */
   public long getLargestStoreBytes() {
     return largestStoreBytes.get();
+  }
+
+  /** Returns a file for the changes that the database in {@code directory} cannot take yet. */
+  public SpoolFile createSpoolFile(Path directory) {
+    return new SpoolFile(StorageFiles.addSuffix(directory, ".spool"), spoolThread);
   }
 
   public void setHungDiskCheck(BooleanSupplier check) {

@@ -31,6 +31,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -57,6 +58,8 @@ public final class Replica implements ReplicatedLog {
 
   private static final int MAX_DELAYED_ENTRY_COUNT = 32;
   private static final int MAX_DELAYED_BYTES = 256 << 10;
+
+  private record RequestedVoters(List<String> nodeIds, CompletableFuture<LogPosition> change) {}
 
   private final ReplicaContext context;
   private final ReplicaStorage storage;
@@ -85,6 +88,7 @@ public final class Replica implements ReplicatedLog {
   /** Completes once the replica has submitted its last write, with whether it may resume. */
   private final CompletableFuture<Boolean> stopped = new CompletableFuture<>();
 
+  private volatile @Nullable RequestedVoters lastVoterChange;
   private volatile @Nullable String leaderId;
   private volatile Voters voters = Voters.getDefaultInstance();
   private volatile @Nullable String quarantineReason;
@@ -415,6 +419,16 @@ public final class Replica implements ReplicatedLog {
   }
 
   @Override
+  public Set<String> getReplicaIds() {
+    Set<String> nodeIds = new HashSet<>(getVoterIds());
+    RequestedVoters requested = lastVoterChange;
+    if (requested != null && !requested.change().isDone()) {
+      nodeIds.addAll(requested.nodeIds());
+    }
+    return nodeIds;
+  }
+
+  @Override
   public @Nullable String getQuarantineReason() {
     Throwable cause = failure.get();
     return cause != null ? "the replica has stopped: " + cause.getMessage() : quarantineReason;
@@ -438,7 +452,10 @@ public final class Replica implements ReplicatedLog {
       throw new IllegalArgumentException("nodeIds must not be empty");
     }
     List<String> sortedIds = nodeIds.stream().sorted().toList();
-    return startCall(result -> core.changeVoters(sortedIds, result, getNowNs()));
+    CompletableFuture<LogPosition> change =
+        startCall(result -> core.changeVoters(sortedIds, result, getNowNs()));
+    lastVoterChange = new RequestedVoters(sortedIds, change);
+    return change;
   }
 
   @Override
