@@ -137,6 +137,19 @@ class DeferredEntriesTest {
   }
 
   @Test
+  void anElectedReplicaInstallsTheChangesThatItHas() {
+    FlushedChanges changes = appendAndFlush(0);
+    // One append, whose body cannot be parsed.
+    deferred.addEntry(1, ByteString.fromHex("12031201ff"), 0);
+    deliverEntries();
+    deferred.addChanges(changes);
+
+    assertThat(deferred.applyStep()).isTrue();
+
+    assertStateOfAllEntries();
+  }
+
+  @Test
   void boundsTheBytesOfDeferredEntries() {
     for (int index = 0; index < 13; index++) {
       appendAndFlush(1 << 20);

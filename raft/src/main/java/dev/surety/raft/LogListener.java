@@ -30,6 +30,14 @@ public interface LogListener extends EntryListener {
   }
 
   /**
+   * Precedes a transfer of leadership to {@code successorId}, which starts when the result
+   * completes. Called on any thread.
+   */
+  default CompletableFuture<?> prepareTransfer(String successorId) {
+    return CompletableFuture.completedFuture(null);
+  }
+
+  /**
    * Writes durable files into the new flat {@code directory}, and completes with the index up to
    * which they include every entry. That is {@code deliveredIndex}, unless the listener has
    * deferred entries. The log is truncated only behind a completed snapshot.

@@ -117,8 +117,16 @@ public final class DeferredEntries {
     }
   }
 
-  /** Applies a bounded part of the entries. Returns whether none is left. */
+  /** Installs or applies a bounded part of the entries. Returns whether none is left. */
   public boolean applyStep() {
+    waitingChanges.removeIf(passed -> passed.getAppliedIndex() <= getAppliedIndex());
+    FlushedChanges changes = waitingChanges.peekFirst();
+    if (changes != null
+        && startsAtAppliedIndex(changes)
+        && changes.getAppliedIndex() <= getLastIndex()) {
+      installChanges(waitingChanges.removeFirst());
+      return entries.isEmpty();
+    }
     long stopBytes = deferredBytes - STEP_BYTES;
     long stopCount = getChangeCount() + STEP_CHANGE_COUNT;
     while (!entries.isEmpty() && deferredBytes > stopBytes && getChangeCount() < stopCount) {

@@ -159,6 +159,11 @@ public final class Partition {
     }
   }
 
+  /** Returns the size of the entries that a successor of this leader would have to apply. */
+  public long getUnflushedEntryBytes() {
+    return flushes.getEntryBytes();
+  }
+
   /** Hands all applied changes to the base store, as a snapshot requires. */
   public void flushChanges() {
     machine.flushChanges();

@@ -68,6 +68,14 @@ final class ChangeSender {
     }
   }
 
+  /** Completes once {@code followerId} has all earlier changes, or their transfer has failed. */
+  CompletableFuture<?> awaitTransfers(String followerId) {
+    Deque<CompletableFuture<?>> pending = transfers.get(followerId);
+    return pending == null || pending.isEmpty()
+        ? CompletableFuture.completedFuture(null)
+        : pending.getLast();
+  }
+
   /** Returns a length byte and every field but the changes, which then need not be copied. */
   private static ByteString encodeHeader(FlushedChanges changes) {
     ByteString fields = changes.toBuilder().clearChanges().build().toByteString();

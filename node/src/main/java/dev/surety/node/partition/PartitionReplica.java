@@ -47,6 +47,11 @@ final class PartitionReplica implements ScrubbedReplica, PurgedReplica {
   private static final int ENTRY_OVERHEAD_BYTES = 512;
   private static final int WRITE_POLL_INTERVAL_MS = 2;
 
+  /** Applying fewer entries takes the next leader no longer than receiving their changes. */
+  private static final int MIN_HANDOVER_FLUSH_BYTES = 512 << 10;
+
+  private static final int MAX_HANDOVER_DELAY_MS = 500;
+
   private final PartitionRuntime runtime;
   private final Path directory;
   private final RocksResources resources;
@@ -74,6 +79,7 @@ final class PartitionReplica implements ScrubbedReplica, PurgedReplica {
   // These belong to the partition's thread. A replica may be elected before it has its log.
   private @Nullable ReplicatedLog log;
   private @Nullable TermLog termLog;
+  private CompletableFuture<@Nullable Void> handover = CompletableFuture.completedFuture(null);
   private long electedTerm;
   private int queuedBytes;
   private boolean hasLargeEntry;
@@ -362,6 +368,28 @@ final class PartitionReplica implements ScrubbedReplica, PurgedReplica {
           leadingTerm = 0;
           observer.onStatusChange();
         });
+  }
+
+  /** The partition serves nothing while its next leader applies the entries without changes. */
+  @Override
+  public CompletableFuture<?> prepareTransfer(String successorId) {
+    return runtime
+        .callTask(
+            partition -> {
+              if (runtime.isAttached(this)
+                  && handover.isDone()
+                  && partition.getUnflushedEntryBytes() >= MIN_HANDOVER_FLUSH_BYTES) {
+                partition.flushChanges();
+                handover =
+                    termDependencies
+                        .changeSender()
+                        .awaitTransfers(successorId)
+                        .<@Nullable Void>thenApply(_ -> null)
+                        .completeOnTimeout(null, MAX_HANDOVER_DELAY_MS, TimeUnit.MILLISECONDS);
+              }
+              return handover;
+            })
+        .thenCompose(Function.identity());
   }
 
   @Override

@@ -437,7 +437,10 @@ public final class Replica implements ReplicatedLog {
   @Override
   public void transferLeadership(String nodeId) {
     if (context.network().isReachable(nodeId)) {
-      submitInput(_ -> core.transferLeadership(nodeId, getNowNs()));
+      var _ =
+          listener
+              .prepareTransfer(nodeId)
+              .whenComplete((_, _) -> submitInput(_ -> core.transferLeadership(nodeId, getNowNs())));
     }
   }
 
