@@ -17,6 +17,7 @@ import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.http.ContentStreamProvider;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
@@ -124,8 +125,13 @@ final class S3Store implements ObjectStore {
             .overrideConfiguration(
                 AwsRequestOverrideConfiguration.builder().apiCallAttemptTimeout(timeout).build())
             .build();
+    RequestBody body =
+        RequestBody.fromContentProvider(
+            ContentStreamProvider.fromByteArrayUnsafe(content),
+            content.length,
+            "application/octet-stream");
     try {
-      sendRequest("PUT", key, s3 -> s3.putObject(request, RequestBody.fromBytes(content)));
+      sendRequest("PUT", key, s3 -> s3.putObject(request, body));
       return true;
     } catch (IOException e) {
       if (hasStatus(e.getCause(), PRECONDITION_FAILED)) {

@@ -1,9 +1,13 @@
 package dev.surety.node.partition;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.UnsafeByteOperations;
 import dev.surety.node.Messages;
 import dev.surety.protocol.FlushedChanges;
 import dev.surety.protocol.FlushedChangesPart;
+import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +17,17 @@ final class ChangeAssembler {
   private record Prefix(long messageId, ByteString data) {}
 
   private final Map<Integer, Prefix> prefixByPartition = new HashMap<>();
+
+  /** The result shares its data with {@code request}. */
+  static FlushedChangesPart parsePart(byte[] request) {
+    CodedInputStream input = UnsafeByteOperations.unsafeWrap(request).newCodedInput();
+    input.enableAliasing(true);
+    try {
+      return FlushedChangesPart.parser().parseFrom(input);
+    } catch (InvalidProtocolBufferException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
 
   /** Returns the message that {@code part} completes, if it completes one. */
   @Nullable FlushedChanges addPart(FlushedChangesPart part) {

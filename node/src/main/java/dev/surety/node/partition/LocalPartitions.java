@@ -300,7 +300,7 @@ public final class LocalPartitions implements LocalLeaders {
 
   /** Replies from the partition's thread, so that a leader has one large message queued there. */
   private CompletableFuture<byte[]> receiveChanges(String senderId, byte[] request) {
-    FlushedChangesPart part = Messages.parseMessage(FlushedChangesPart.parser(), request);
+    FlushedChangesPart part = ChangeAssembler.parsePart(request);
     boolean fits = part.getMessageSize() <= MAX_RECEIVED_BUFFER_COUNT * memory.getBufferBytes();
     FlushedChanges changes = fits ? changeAssembler.addPart(part) : null;
     if (changes == null || part.getPartition() < 0 || part.getPartition() >= getCount()) {

@@ -3,7 +3,6 @@ package dev.surety.node.partition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import dev.surety.node.Messages;
 import dev.surety.protocol.FlushedChanges;
 import dev.surety.protocol.FlushedChangesPart;
 import dev.surety.raft.PeerNetwork;
@@ -107,7 +106,7 @@ class ChangeSenderTest implements PeerNetwork {
   @Override
   public CompletableFuture<byte[]> sendRequest(
       String nodeId, int serviceId, byte[] request, Duration timeout) {
-    FlushedChangesPart part = Messages.parseMessage(FlushedChangesPart.parser(), request);
+    FlushedChangesPart part = ChangeAssembler.parsePart(request);
     requests.addLast(new Request(part, new CompletableFuture<>()));
     return requests.getLast().reply();
   }

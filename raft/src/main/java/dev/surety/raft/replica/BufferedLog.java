@@ -140,12 +140,12 @@ final class BufferedLog implements ConsensusPorts.Storage {
     records = new ArrayList<>();
   }
 
-  /** Drops the durable entries that are delivered, or that exceed {@code maxBytes}. */
-  void trimCache(long deliveredIndex, long maxBytes) {
+  /** Drops the durable entries up to {@code consumedIndex}, and those that exceed {@code maxBytes}. */
+  void trimCache(long consumedIndex, long maxBytes) {
     int count = 0;
     for (CachedEntry cached : cache) {
       if (cached.writeNumber() > durableWriteCount
-          || (cached.entry().index() > deliveredIndex && cachedBytes <= maxBytes)) {
+          || (cached.entry().index() > consumedIndex && cachedBytes <= maxBytes)) {
         break;
       }
       cachedBytes -= cached.entry().getSize();

@@ -59,6 +59,9 @@ public final class Replica implements ReplicatedLog {
   private static final int MAX_DELAYED_ENTRY_COUNT = 32;
   private static final int MAX_DELAYED_BYTES = 256 << 10;
 
+  /** For this long after {@link #readDelivered}, the cache keeps the entries that follow. */
+  private static final Duration READER_TIMEOUT = Duration.ofMillis(500);
+
   private record RequestedVoters(List<String> nodeIds, CompletableFuture<LogPosition> change) {}
 
   private final ReplicaContext context;
@@ -87,6 +90,10 @@ public final class Replica implements ReplicatedLog {
 
   /** Completes once the replica has submitted its last write, with whether it may resume. */
   private final CompletableFuture<Boolean> stopped = new CompletableFuture<>();
+
+  // These belong to the replica's thread.
+  private long lastReadIndex;
+  private long readerExpiryNs = Long.MIN_VALUE;
 
   private volatile @Nullable RequestedVoters lastVoterChange;
   private volatile @Nullable String leaderId;
@@ -158,7 +165,8 @@ public final class Replica implements ReplicatedLog {
     if (!hasFailed()) {
       writes.submitWrites();
     }
-    writes.trimCache(core.getDeliveredIndex(), windowBytes);
+    long readerIndex = nowNs < readerExpiryNs ? lastReadIndex : Long.MAX_VALUE;
+    writes.trimCache(Math.min(core.getDeliveredIndex(), readerIndex), windowBytes);
     publishStatus();
     return dueNs;
   }
@@ -393,6 +401,8 @@ public final class Replica implements ReplicatedLog {
             entries.add(writes.readEntry(index));
             byteCount += entries.getLast().getSize();
           }
+          lastReadIndex = startIndex + entries.size() - 1;
+          readerExpiryNs = getNowNs() + READER_TIMEOUT.toNanos();
           NavigableMap<Long, ByteBuffer> proposals = new TreeMap<>();
           entries.stream()
               .filter(entry -> !entry.hasVoters())
