@@ -108,7 +108,8 @@ public final class StateMachine {
     state.store.releaseWrittenChanges();
     int bufferCount = flushListener == null ? 1 : memory.getLeaderBufferCount();
     if (state.store.hasSpilled()
-        || state.store.getBufferedKeyCount() >= memory.scaleLimit(bufferCount * MAX_BUFFERED_KEY_COUNT)
+        || state.store.getBufferedKeyCount()
+            >= memory.scaleLimit(bufferCount * MAX_BUFFERED_KEY_COUNT)
         || state.store.getBufferedBytes() >= (long) bufferCount * memory.getBufferBytes()) {
       flushChanges();
     }

@@ -71,11 +71,15 @@ public final class Scrubber implements AutoCloseable {
   private void runPasses(Check check, Runnable onPassEnd) {
     long passNs = 0;
     var pacer = new BackgroundPacer(this::sumBusyNs, this::pauseFor);
-    while (pacer.awaitNextStep(Math.clamp(PAUSE_FACTOR * passNs, MIN_PAUSE.toNanos(), MAX_PAUSE.toNanos()))) {
+    while (pacer.awaitNextStep(
+        Math.clamp(PAUSE_FACTOR * passNs, MIN_PAUSE.toNanos(), MAX_PAUSE.toNanos()))) {
       // In random order, so that frequent restarts exclude no partition.
       List<ReplicaStatus> statuses = new ArrayList<>(replicas.listStatuses());
       Collections.shuffle(statuses);
-      passNs = statuses.stream().mapToLong(status -> runCheck(check, status.getPartition(), pacer)).sum();
+      passNs =
+          statuses.stream()
+              .mapToLong(status -> runCheck(check, status.getPartition(), pacer))
+              .sum();
       onPassEnd.run();
     }
   }

@@ -18,7 +18,9 @@ public final class FileVerifier {
     RocksDB.loadLibrary();
   }
 
-  /** Shared, because each new Options maps a block cache, and unmapping it interrupts every core. */
+  /**
+   * Shared, because each new Options maps a block cache, and unmapping it interrupts every core.
+   */
   private static final Options OPTIONS =
       new Options()
           .setMaxOpenFiles(RocksResources.MIN_OPEN_FILE_COUNT)

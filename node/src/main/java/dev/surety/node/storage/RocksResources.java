@@ -71,7 +71,13 @@ public final class RocksResources implements AutoCloseable {
 
   /** Needs no shutdown, because its thread ends when it is idle. */
   private final Executor spoolThread =
-      new ThreadPoolExecutor(0, 1, 10, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), Thread.ofPlatform().name("change-spool").daemon().factory());
+      new ThreadPoolExecutor(
+          0,
+          1,
+          10,
+          TimeUnit.SECONDS,
+          new LinkedBlockingQueue<>(),
+          Thread.ofPlatform().name("change-spool").daemon().factory());
 
   /**
    * RocksDB's own recovery from ENOSPC waits for a flush that it keeps rescheduling, and then

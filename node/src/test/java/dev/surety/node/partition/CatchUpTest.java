@@ -57,7 +57,8 @@ class CatchUpTest implements Replica.Observer {
   void createReplica() {
     var clock = new SystemClock();
     var ports =
-        new PartitionPorts("a", new LocalProcess(1, _ -> false), clock, null, null, (_, _) -> {}, null);
+        new PartitionPorts(
+            "a", new LocalProcess(1, _ -> false), clock, null, null, (_, _) -> {}, null);
     var settings = new PartitionSettings(Duration.ofHours(1), Duration.ofHours(1), () -> false);
     runtime =
         new PartitionRuntime(

@@ -140,7 +140,9 @@ final class BufferedLog implements ConsensusPorts.Storage {
     records = new ArrayList<>();
   }
 
-  /** Drops the durable entries up to {@code consumedIndex}, and those that exceed {@code maxBytes}. */
+  /**
+   * Drops the durable entries up to {@code consumedIndex}, and those that exceed {@code maxBytes}.
+   */
   void trimCache(long consumedIndex, long maxBytes) {
     int count = 0;
     for (CachedEntry cached : cache) {

@@ -450,7 +450,8 @@ public final class Replica implements ReplicatedLog {
       var _ =
           listener
               .prepareTransfer(nodeId)
-              .whenComplete((_, _) -> submitInput(_ -> core.transferLeadership(nodeId, getNowNs())));
+              .whenComplete(
+                  (_, _) -> submitInput(_ -> core.transferLeadership(nodeId, getNowNs())));
     }
   }
 
