@@ -24,6 +24,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -53,6 +54,17 @@ public final class Archive implements AutoCloseable {
   /** Reads what a restore would start from. */
   public interface PlanReader<T> {
     T readPlan(History plan, RestoreReader reader) throws IOException;
+  }
+
+  /**
+   * Where a new leader continues a group.
+   *
+   * @param lastBatch ends at the cut. Null if only {@link #findBatch} can tell whether there is one
+   */
+  public record GroupEnd(@Nullable Cut cut, @Nullable Batch lastBatch, @Nullable Base newestBase) {}
+
+  private interface CutReader<T> {
+    T readCuts(Map<Integer, Cut> cuts, List<RunLog> logs) throws IOException;
   }
 
   private record RunId(long historyNumber, long runNumber) {}
@@ -182,12 +194,43 @@ public final class Archive implements AutoCloseable {
 
   /**
    * Returns the cut of each group that has one. It includes every upload that completed before this
-   * call. It takes about four requests for each run that is not fenced, and ten more.
+   * call. It takes about three requests for each run that is not fenced, and ten more.
    */
   public Map<Integer, Cut> readCuts(History history) throws IOException {
+    return readCuts(history, (cuts, _) -> cuts);
+  }
+
+  /**
+   * Combines {@link #readCuts}, {@link #findBatch} and {@link #findNewestBase} in about ten
+   * consecutive requests. A new leader makes no call to a provider until it has the result.
+   */
+  public GroupEnd readGroupEnd(History history, int group) throws IOException {
+    var base = new AtomicReference<@Nullable Base>();
+    GroupEnd end =
+        context.runBeside(
+            () -> base.set(findNewestBase(history, group)),
+            () -> readCuts(history, (cuts, logs) -> findLastBatch(cuts.get(group), logs, group)));
+    return new GroupEnd(end.cut(), end.lastBatch(), base.get());
+  }
+
+  private static GroupEnd findLastBatch(@Nullable Cut cut, List<RunLog> logs, int group)
+      throws IOException {
+    if (cut != null) {
+      for (RunLog log : logs.reversed()) {
+        Optional<Batch> batch = log.findLastBatch(group, cut.getIndex());
+        if (batch.isPresent()) {
+          return new GroupEnd(cut, batch.get(), null);
+        }
+      }
+    }
+    return new GroupEnd(cut, null, null);
+  }
+
+  /** {@code reader} also gets the logs that were opened, by ascending run number. */
+  private <T> T readCuts(History history, CutReader<T> reader) throws IOException {
     StoredHistory stored = wrapHistory(history);
     Map<RunId, TerminatedRun> newlyTerminated = new ConcurrentHashMap<>();
-    Map<Integer, Cut> result =
+    T result =
         stored.runWithStableRetention(
             state -> {
               newlyTerminated.clear();
@@ -210,7 +253,7 @@ public final class Archive implements AutoCloseable {
                       new TerminatedRun(log.readCuts(Long.MAX_VALUE), log.readMaxIndexes()));
                 }
               }
-              return cuts;
+              return reader.readCuts(cuts, logs);
             });
     terminatedRuns.putAll(newlyTerminated);
     return result;

@@ -4,6 +4,7 @@ import dev.surety.archive.proto.ArchiveObject;
 import dev.surety.archive.proto.Terminal;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,11 @@ record ObjectSequence(ArchiveContext context, String prefix) {
    * @param firstSequence objects before this one may have been deleted, and are ignored
    */
   End findEnd(long firstSequence) throws IOException {
+    return findEnd(firstSequence, _ -> {});
+  }
+
+  /** Also passes on the object at {@code lastSequence}, if the search has read it. */
+  End findEnd(long firstSequence, Consumer<ArchiveObject> onLastObject) throws IOException {
     long sequence = findHighestListed();
     if (sequence < firstSequence) {
       return new End(firstSequence - 1, false);
@@ -43,6 +49,9 @@ record ObjectSequence(ArchiveContext context, String prefix) {
       ArchiveObject object = context.findObject(getKey(sequence));
       if (object != null && object.hasTerminal()) {
         return new End(sequence - 1, true);
+      }
+      if (object != null) {
+        onLastObject.accept(object);
       }
     } catch (ArchiveException e) {
       e.rethrowUnlessDamaged(); // Whoever needs the object's content reports it.

@@ -1,6 +1,7 @@
 package dev.surety.archive;
 
 import dev.surety.archive.ObjectSequence.End;
+import dev.surety.archive.proto.ArchiveObject;
 import dev.surety.archive.proto.ArchiveObject.ContentCase;
 import dev.surety.archive.proto.Batch;
 import dev.surety.archive.proto.Cut;
@@ -33,7 +34,15 @@ final class RunLog {
 
   static RunLog openLog(ObjectSequence objects, long runNumber, long firstSequence)
       throws IOException {
-    return new RunLog(objects, runNumber, firstSequence, objects.findEnd(firstSequence));
+    List<ArchiveObject> lastObjects = new ArrayList<>(1);
+    End end = objects.findEnd(firstSequence, lastObjects::add);
+    var log = new RunLog(objects, runNumber, firstSequence, end);
+    for (ArchiveObject last : lastObjects) {
+      if (last.hasLog()) {
+        log.headers.put(end.lastSequence(), last.getLog().toBuilder().clearBatches().build());
+      }
+    }
+    return log;
   }
 
   long getRunNumber() {
@@ -176,12 +185,33 @@ final class RunLog {
     // The search for spans would step over a damaged last object.
     readCuts(Long.MAX_VALUE);
     for (Span span : findSpans(group, index, index)) {
-      Batch batch = readObject(span.getFirstSequence()).getBatchesMap().get(group);
-      if (batch != null && batch.getFirstIndex() <= index && index <= batch.getLastIndex()) {
-        return Optional.of(batch);
+      Optional<Batch> batch = readBatch(span.getFirstSequence(), group, index);
+      if (batch.isPresent()) {
+        return batch;
       }
     }
     return Optional.empty();
+  }
+
+  /** Returns the group's last batch if it is intact and ends at {@code index}, without a search. */
+  Optional<Batch> findLastBatch(int group, long index) throws IOException {
+    if (end.lastSequence() < firstSequence) {
+      return Optional.empty();
+    }
+    try {
+      Span span = getSummary(readHeader(end.lastSequence()), group).getNewestSpan();
+      return span.getLastIndex() == index && span.getLastSequence() >= firstSequence
+          ? readBatch(span.getLastSequence(), group, index)
+          : Optional.empty();
+    } catch (ArchiveException e) {
+      e.rethrowUnlessDamaged(); // If the batch is needed, findBatch reports that.
+      return Optional.empty();
+    }
+  }
+
+  private Optional<Batch> readBatch(long sequence, int group, long index) throws IOException {
+    return Optional.ofNullable(readObject(sequence).getBatchesMap().get(group))
+        .filter(batch -> batch.getFirstIndex() <= index && index <= batch.getLastIndex());
   }
 
   private static GroupSummary getSummary(LogObject header, int group) {

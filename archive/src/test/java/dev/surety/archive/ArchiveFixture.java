@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Predicate;
@@ -62,6 +63,7 @@ final class ArchiveFixture {
         @Override
         public byte[] getObject(String key) throws IOException {
           runInterception("GET " + key);
+          readKeys.add(key);
           return super.getObject(key);
         }
 
@@ -73,6 +75,8 @@ final class ArchiveFixture {
 
   /** Tests the prefix of each listing. */
   Predicate<String> hidesListing = _ -> false;
+
+  final List<String> readKeys = Collections.synchronizedList(new ArrayList<>());
 
   long nowMs = 1000;
   final ArchiveContext context =

@@ -131,6 +131,31 @@ class ArchiveTest {
   }
 
   @Test
+  void readsTheEndOfAGroupWithoutSearchingItsRun() throws IOException {
+    writer.uploadEntries(6, 900, "a");
+    fixture.joinHistory().markArchived(900).uploadEntries(901, 1800, "a");
+    fixture.readKeys.clear();
+
+    Archive.GroupEnd end = archive.readGroupEnd(fixture.history, 0);
+
+    // The last object of each run, and the one with the batch.
+    assertThat(fixture.readKeys).filteredOn(key -> key.contains("/log/")).hasSize(3);
+    assertThat(end.cut()).isEqualTo(archive.readCuts(fixture.history).get(0));
+    assertThat(end.lastBatch()).isEqualTo(createBatch(1800, 1800, "a"));
+    assertThat(end.newestBase().getIndex()).isEqualTo(1);
+  }
+
+  @Test
+  void endOfAGroupHasNoBatchThatLiesBeyondAGap() throws IOException {
+    writer.uploadEntries(7, 8, "a");
+
+    Archive.GroupEnd end = archive.readGroupEnd(fixture.history, 0);
+
+    assertThat(end.cut().getIndex()).isEqualTo(5);
+    assertThat(end.lastBatch()).isNull();
+  }
+
+  @Test
   void writesNothingForTestCopy() throws IOException {
     Set<String> keys = Set.copyOf(objects.keySet());
     assertThat(fixture.readEntries(archive.planRestore(null))).hasSize(4);

@@ -1,5 +1,6 @@
 package dev.surety.node.archive;
 
+import dev.surety.archive.Archive;
 import dev.surety.archive.proto.Base;
 import dev.surety.archive.proto.Batch;
 import dev.surety.archive.proto.Cut;
@@ -43,8 +44,9 @@ record LogCheck(ArchiveSession session, int group, ReplicatedLog log, MetadataSe
       return new Result(-1, 0, 0, null, Verdict.LACKS_DISABLE);
     }
     long offset = session.getIndexOffset(group);
-    Cut cut = session.getArchive().readCuts(session.getHistory()).get(group);
-    Base base = session.getArchive().findNewestBase(session.getHistory(), group);
+    Archive.GroupEnd end = session.getArchive().readGroupEnd(session.getHistory(), group);
+    Cut cut = end.cut();
+    Base base = end.newestBase();
     // Afterwards, what a later leader has uploaded cannot be among the results above.
     log.awaitReadBarrier().get();
     long deliveredIndex = log.readDelivered(1, 0).get().deliveredIndex();
@@ -52,7 +54,7 @@ record LogCheck(ArchiveSession session, int group, ReplicatedLog log, MetadataSe
     boolean lacksEntries =
         cutIndex > deliveredIndex
             || (base != null && base.getIndex() - offset > deliveredIndex)
-            || (cut != null && !hasLastEntries(cut.getIndex(), offset));
+            || (cut != null && !hasLastEntries(cut.getIndex(), end.lastBatch(), offset));
     return new Result(
         cutIndex,
         cut == null ? 0 : cut.getTimeMs(),
@@ -73,9 +75,9 @@ record LogCheck(ArchiveSession session, int group, ReplicatedLog log, MetadataSe
   }
 
   /** Compares the archived indexes back to the last proposal, as far as both logs have them. */
-  private boolean hasLastEntries(long archivedIndex, long offset)
+  private boolean hasLastEntries(long archivedIndex, @Nullable Batch lastBatch, long offset)
       throws IOException, InterruptedException, ExecutionException {
-    Batch batch = null;
+    Batch batch = lastBatch;
     // A restored group was created from the entries up to its history's cut.
     long restoredIndex =
         session.getHistory().getCutsOrDefault(group, Cut.getDefaultInstance()).getIndex();
