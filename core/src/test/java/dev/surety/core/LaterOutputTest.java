@@ -392,6 +392,51 @@ class LaterOutputTest extends OperatorTestBase {
     assertThat(listCalledTargets()).containsExactly("order1", "renewal2", "refund2");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"order1", "ignored1"})
+  void addedTypeRunsNoEarlierEventOfAPause(String firstId) {
+    pauseMainProcessor();
+    appendEvents(firstId, "renewal1");
+    deployVersion(2, "order", "renewal");
+    appendEvents("renewal2");
+
+    resumeMainProcessor();
+
+    assertThat(listCalledTargets())
+        .isEqualTo(firstId.equals("order1") ? List.of("order1", "renewal2") : List.of("renewal2"));
+  }
+
+  @Test
+  void addedTypeRunsTheEventsOfAPauseThatWaitedForAWorker() {
+    pauseMainProcessor();
+    appendEvents("renewal1");
+    fixture.partition.removeWorker(fixture);
+    fixture.advanceTime(Duration.ofSeconds(1));
+    appendEvents("renewal2");
+    deployVersion(2, "order", "renewal");
+
+    resumeMainProcessor();
+
+    assertThat(listCalledTargets()).containsExactly("renewal2");
+  }
+
+  @Test
+  void rerunRunsOrListsEachEventOfAPauseWhoseTypeIsAdded() {
+    pauseMainProcessor();
+    appendEvents("renewal1", "order1", "renewal2");
+    deployVersion(2, "order", "renewal");
+
+    assertThat(runAction(BULK_ACTION_RERUN)).containsExactly("", "behind");
+    resumeMainProcessor();
+    assertThat(listCalledTargets()).containsExactly("renewal1", "order1");
+    assertThat(runAction(BULK_ACTION_RERUN)).endsWith("earlier_output");
+    overrides = List.of("earlier_output");
+    runAction(BULK_ACTION_RERUN);
+    runWorker();
+
+    assertThat(listCalledTargets()).containsExactly("renewal1", "order1", "renewal2");
+  }
+
   @Test
   void addedTypeRunsAnEventThatWaitedAcrossADeployWithTheSameTypes() {
     appendEvents("order1", "renewal1");
@@ -552,6 +597,15 @@ class LaterOutputTest extends OperatorTestBase {
     rebuildReceiver();
 
     assertThat(deliveredIds).singleElement().asString().startsWith("settled-");
+  }
+
+  private void pauseMainProcessor() {
+    fixture.configure(next -> next.addPausedProcessorIds("main"));
+  }
+
+  private void resumeMainProcessor() {
+    fixture.configure(ClusterConfiguration.Builder::clearPausedProcessorIds);
+    runWorker();
   }
 
   private static void addOutput(String kind, Event event, EventOutput.Builder output) {

@@ -59,6 +59,24 @@ class TrimmedProcessorTest extends RetentionTestBase {
   }
 
   @Test
+  void recordsOfAPauseStayUntilTheResume() {
+    setRules(createRule("", RETENTION, Duration.ZERO));
+    fixture.configure(next -> next.addPausedProcessorIds("main"));
+    appendEvents("b2");
+    fixture.append("new", PartitionFixture.createEvent("b3", "b"));
+    deployVersion(2, "a", "c");
+    passRetention();
+    assertThat(getFirstOffset()).isEqualTo(3);
+    assertThat(getHead("new").getFirstOffset()).isZero();
+
+    fixture.configure(next -> next.clearPausedProcessorIds());
+    passRetention();
+
+    assertThat(getFirstOffset()).isEqualTo(4);
+    assertThat(getHead("new").getFirstOffset()).isOne();
+  }
+
+  @Test
   void unfinishedRebuildKeepsAllHistory() {
     deployStateVersion(2, 1, StateChange.STATE_CHANGE_REBUILD);
     trimHistory();

@@ -168,6 +168,14 @@ public final class Dispatcher {
       reporter.reportUpgradeBuilds(queue);
       queue.releaseHeldHosts();
       if (state.isStopped(registered.getId())) {
+        // A pause is no absence, whose records would go to the types that the next deploy adds.
+        if (!state.isRemoved(registered.getId())
+            && state.getDeployment(registered.getId()).getPauseGeneration() > 0) {
+          queue.workers.selectActiveSlots(state, registered);
+          if (queue.workers.hasActiveSlot()) {
+            running.add(registered);
+          }
+        }
         queue.workers.deactivateSlots();
         if (state.isRemoved(registered.getId())) {
           hosts.unparkHosts(queue);

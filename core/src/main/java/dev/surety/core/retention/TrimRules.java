@@ -151,6 +151,13 @@ final class TrimRules {
           && absenceOffset < head.getNextOffset()) {
         offset = Math.min(offset, absenceOffset);
       }
+      long pauseOffset = HeadUpdater.getOffsets(head, index).getPauseOffset();
+      // A rerun by the next deploy can select the records of a pause, whatever their types.
+      if (state.getDeployment(processorId).getPauseGeneration() > 0
+          && !state.isRemoved(processorId)
+          && pauseOffset < head.getNextOffset()) {
+        offset = Math.min(offset, pauseOffset);
+      }
     }
     return offset;
   }

@@ -158,19 +158,29 @@ public final class DeploymentRules {
     return finishChange(old, result);
   }
 
-  /** Counts the pauses that begin with {@code next}. They start no generation. */
+  /**
+   * Records in {@code deployments} the pauses that begin or end with {@code next}.
+   *
+   * @param before the deployments of {@code old}
+   */
   public static Deployments countPauses(
-      Deployments deployments, ClusterConfiguration old, ClusterConfiguration next) {
+      Deployments before,
+      Deployments deployments,
+      ClusterConfiguration old,
+      ClusterConfiguration next) {
     Deployments.Builder result = deployments.toBuilder();
     for (int index = 0; index < next.getProcessorsCount(); index++) {
       String id = next.getProcessors(index).getId();
-      if (next.getPausedProcessorIdsList().contains(id)
-          && !old.getPausedProcessorIdsList().contains(id)) {
-        ProcessorDeployment.Builder deployment = result.getProcessorsBuilder(index);
-        deployment.setPauseCount(deployment.getPauseCount() + 1);
+      ProcessorDeployment.Builder deployment = result.getProcessorsBuilder(index);
+      if (!next.getPausedProcessorIdsList().contains(id)) {
+        deployment.clearPauseGeneration();
+      } else if (!old.getPausedProcessorIdsList().contains(id)) {
+        deployment
+            .setPauseCount(deployment.getPauseCount() + 1)
+            .setPauseGeneration(before.getGeneration() + 1);
       }
     }
-    return result.build();
+    return finishChange(before, result);
   }
 
   /** Ends the absence of each processor that {@code running} can serve, and starts the others'. */

@@ -96,7 +96,7 @@ public final class HeadUpdater {
     for (int index = 0; index < processors.size() && nextOffset > 0; index++) {
       ProcessorDeployment deployment = deployments.getProcessors(index);
       ProcessorOffsets offsets = computeOffsets(stored, index, processors.get(index), deployment);
-      if (offsets.getStartOffset() > 0 || offsets.getAbsenceOffset() > 0) {
+      if (offsets.getStartOffset() > 0 || offsets.getAbsenceOffset() > 0 || offsets.getPauseOffset() > 0) {
         head.addProcessorOffsets(offsets);
       }
       boolean rebuilds =
@@ -191,6 +191,11 @@ public final class HeadUpdater {
       offsets.clearAbsenceOffset();
     } else if (stored.getGeneration() < deployment.getAbsenceGeneration()) {
       offsets.setAbsenceOffset(stored.getNextOffset());
+    }
+    if (deployment.getPauseGeneration() == 0) {
+      offsets.clearPauseOffset();
+    } else if (stored.getGeneration() < deployment.getPauseGeneration()) {
+      offsets.setPauseOffset(stored.getNextOffset());
     }
     return offsets.setProcessorIndex(index).build();
   }
