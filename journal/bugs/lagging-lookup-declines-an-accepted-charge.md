@@ -6,4 +6,4 @@
 - **Cause.** A state's denial counted at once for an acknowledged send, although the lookup could still show an earlier decline.
 - **Fix.** It counts only after the lapse, as for any other send.
 - **Test.** `StateReplyTest.declinedStateOfAcceptedWorkCountsOnlyAfterTheLapse`
-- **Cost.** A real decline of pending work that a lookup without a key shows leaves the obligation open for `request_lifetime` plus `lookup_lag`. Not covered, by reading: a contract without `request_lifetime`, a queue that leaves the state unchanged for longer than that wait, and an earlier `success` state.
+- **Cost.** A real decline of pending work that a lookup without a key shows leaves the obligation open for `request_lifetime` plus `lookup_lag`. Not covered, by reading: a queue that leaves the state unchanged for longer than that wait, and an earlier `success` state.

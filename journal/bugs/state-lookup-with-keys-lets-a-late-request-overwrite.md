@@ -6,6 +6,6 @@
 - **Cause.** Such a fulfilment held no lane, because the hold would have lasted for hours.
 - **Fix.** If a resend is allowed, the leader discounts the first such lookup and resends once. An answer to the resend shows that the provider has seen the key. Otherwise the next lookup fulfils the obligation, and holds the lane for half of `key_retention`, or for a `request_lifetime` that is declared later. `kubernetes_delete` is exempt, since its requests name a uid.
 - **Options that lost.** Resending until an answer comes never ends if the provider has cached an error. Requiring `request_lifetime` does nothing for stored providers.
-- **Not done.** By reading: without `request_lifetime`, a lookup that shows a declined or aborted state still counts at once.
+- **A sibling.** [A declined or aborted state](declined-state-without-a-lifetime-fails-a-delayed-request.md).
 - **Test.** `StateReplyTest.lookupWithoutRequestLifetimeHoldsTheLaneUnlessAResendIsAnswered`, seen to fail without the fix.
 - **Cost.** One more request. After a cached error, or if no resend is allowed, such a provider's lane waits for hours unless `request_lifetime` is declared. `cluster status` warns of it. From feature version 4.

@@ -196,9 +196,6 @@ class StateReplyTest extends EffectTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Without request_lifetime, a declined state counts at once",
-      withExceptions = AssertionError.class)
   void declinedStateOfOtherWorkDoesNotFailARequestWithoutALifetime() {
     runLookupOfEarlierDenial(KEYS.toBuilder(), EvidenceKind.EVIDENCE_KIND_DECLINED);
 
@@ -206,13 +203,57 @@ class StateReplyTest extends EffectTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Without request_lifetime, an aborted state counts at once",
-      withExceptions = AssertionError.class)
   void abortedStateOfOtherWorkDoesNotFailARequestWithoutALifetime() {
     runLookupOfEarlierDenial(KEYS.toBuilder(), EvidenceKind.EVIDENCE_KIND_ABORTED);
 
     assertThat(getState("s")).doesNotStartWith("failed");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"EVIDENCE_KIND_APPLIED, fulfilled/none", "EVIDENCE_KIND_DECLINED, failed/declined"})
+  void resendDecidesAfterADeclinedStateWithoutALifetime(
+      EvidenceKind resendReply, String expectedState) {
+    runLookupOfEarlierDenial(
+        KEYS.toBuilder().setKeyRetentionMs(Duration.ofDays(1).toMillis()),
+        EvidenceKind.EVIDENCE_KIND_DECLINED);
+
+    setReplies(resendReply, EvidenceKind.EVIDENCE_KIND_DECLINED);
+    advanceSeconds(30);
+
+    assertThat(getState("s")).isEqualTo(expectedState);
+  }
+
+  @Test
+  void declinedStateOfAcceptedWorkWithoutALifetimeCountsAfterTheLookupLag() {
+    startPartition(
+        KEYS.toBuilder().setLookupLagMs(10_000).build(),
+        EVIDENCE_KIND_PENDING,
+        EvidenceKind.EVIDENCE_KIND_DECLINED);
+    fixture.replyTemplate =
+        call -> call.kind() == CALL_KIND_SEND ? Evidence.getDefaultInstance() : STATE;
+    recordObligation("s");
+
+    advanceSeconds(9);
+    assertThat(getState("s")).isEqualTo("accepted");
+
+    advanceSeconds(20);
+    assertThat(getState("s")).isEqualTo("failed/declined");
+  }
+
+  @Test
+  void declinedStateAfterAPendingStateWaitsForALifetimeThatIsDeclaredLater() {
+    runLookupOfEarlierDenial(
+        KEYS.toBuilder().setKeyRetentionMs(Duration.ofDays(1).toMillis()), EVIDENCE_KIND_PENDING);
+    setReplies(EVIDENCE_KIND_UNKNOWN, EvidenceKind.EVIDENCE_KIND_DECLINED);
+    advanceSeconds(600);
+    assertThat(getState("s")).isEqualTo("accepted");
+
+    fixture.changeProvider(
+        provider ->
+            provider.setContract(provider.getContract().toBuilder().setRequestLifetimeMs(20_000)));
+    advanceSeconds(60);
+
+    assertThat(getState("s")).isEqualTo("failed/declined");
   }
 
   @Test

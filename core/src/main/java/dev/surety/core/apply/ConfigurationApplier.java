@@ -81,7 +81,8 @@ public final class ConfigurationApplier {
           DeploymentRules.recordRecovery(state.getDeployments(), deployments, configuration);
     }
     if (state.isApplying(Rule.PAUSE_COUNTS)) {
-      deployments = DeploymentRules.countPauses(state.getDeployments(), deployments, old, configuration);
+      deployments =
+          DeploymentRules.countPauses(state.getDeployments(), deployments, old, configuration);
     }
     if (!state.hasCommitted(Rule.BUILD_IDS)
         && Rule.BUILD_IDS.holdsAt(configuration.getFeatureVersion())) {

@@ -114,7 +114,7 @@ public final class EvidenceRules {
                 evidence.getAttemptNumber(),
                 attempt -> attempt.setCallClosed(true).setOpen(staysOpen).clearStoppedForMs())
             : obligation;
-    if (mayShowEarlierDenial(obligation, contract, evidence)) {
+    if (mayShowEarlierDenial(obligation, evidence)) {
       return keepOpen(obligation);
     }
     if (declinesOnlyItsAttempt(contract, evidence)) {
@@ -265,13 +265,8 @@ public final class EvidenceRules {
    * Until its request has lapsed, the state of a resource can be that of other work. An acceptance
    * shows that the request has arrived, but not that a lookup reflects it.
    */
-  private static boolean mayShowEarlierDenial(
-      OpenObligation obligation, Contract contract, Evidence evidence) {
-    return evidence.getReportsState()
-        && evidence.getCallKind() == CallKind.CALL_KIND_LOOKUP
-        && (evidence.getKind() == EvidenceKind.EVIDENCE_KIND_DECLINED
-            || evidence.getKind() == EvidenceKind.EVIDENCE_KIND_ABORTED)
-        && contract.hasRequestLifetimeMs()
+  private static boolean mayShowEarlierDenial(OpenObligation obligation, Evidence evidence) {
+    return StateDenials.isStateDenial(evidence)
         && !Attempts.haveLapsed(obligation, evidence.getLapsedAttemptNumbersList());
   }
 
@@ -360,6 +355,9 @@ public final class EvidenceRules {
 
   private static OpenObligation markAccepted(OpenObligation obligation, Evidence evidence) {
     OpenObligation.Builder result = obligation.toBuilder().setAccepted(true);
+    if (!evidence.getUnconfirmed()) {
+      result.setAcceptedByState(StateDenials.isAcceptedByState(obligation, evidence));
+    }
     if (!obligation.getAccepted()
         || !evidence.getAcknowledged()
         || (evidence.getUnconfirmed() && EffectRules.listsUnconfirmedAcceptance(obligation))) {

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.surety.core.effect.EffectRules;
 import dev.surety.core.effect.ProviderSettings;
+import dev.surety.core.effect.StateDenials;
 import dev.surety.core.effect.StepRules;
 import dev.surety.core.leader.LeaderContext;
 import dev.surety.protocol.CallKind;
@@ -71,7 +72,10 @@ final class BackoffRecorder {
       progress.lastCallWasAbort = abort;
       if (after.getAccepted()) {
         progress.lookedUp = !abort || kind == EvidenceKind.EVIDENCE_KIND_PENDING;
-      } else if (kind == EvidenceKind.EVIDENCE_KIND_ABSENT) {
+      } else if (kind == EvidenceKind.EVIDENCE_KIND_ABSENT
+          // Only the reply to a resend can end this doubt before half of key_retention.
+          || (StateDenials.isStateDenial(evidence)
+              && !call.provider().getContract().hasRequestLifetimeMs())) {
         progress.lookedUp = true;
       }
     }

@@ -7,6 +7,7 @@ import dev.surety.core.effect.Contracts;
 import dev.surety.core.effect.EffectRules;
 import dev.surety.core.effect.Observation;
 import dev.surety.core.effect.ProviderSettings;
+import dev.surety.core.effect.StateDenials;
 import dev.surety.core.effect.Step;
 import dev.surety.core.effect.StepRules;
 import dev.surety.core.leader.LeaderContext;
@@ -75,11 +76,18 @@ final class StepPlanner {
     LapseClock.Reading lapses = LapseClock.Reading.NONE;
     long watchEndNs = Long.MAX_VALUE;
     if (progress != null && inDoubt) {
-      lapses = lapseClock.readLapses(progress, obligation, provider);
+      Contract currentContract = state.getCurrentProvider(obligation.getProvider()).getContract();
+      lapses =
+          lapseClock.readLapses(
+              progress,
+              obligation,
+              StateDenials.addRequestLifetime(obligation, provider, currentContract));
       watchEndNs = doubtWatch.watchDoubt(lane, progress, obligation, provider);
       progress.pausedSinceLastReply |=
           isPaused(obligation) || isResolverFailing(provider, obligation);
-      if (progress.awaitsDenial && lapses.lastLapseNs() != Long.MAX_VALUE) {
+      if (progress.awaitsDenial
+          && contract.hasRequestLifetimeMs()
+          && lapses.lastLapseNs() != Long.MAX_VALUE) {
         progress.denialHoldEndNs = lapses.lastLapseNs() + ResolutionGate.HOLD_NS;
       }
     }

@@ -96,7 +96,9 @@ public final class HeadUpdater {
     for (int index = 0; index < processors.size() && nextOffset > 0; index++) {
       ProcessorDeployment deployment = deployments.getProcessors(index);
       ProcessorOffsets offsets = computeOffsets(stored, index, processors.get(index), deployment);
-      if (offsets.getStartOffset() > 0 || offsets.getAbsenceOffset() > 0 || offsets.getPauseOffset() > 0) {
+      if (offsets.getStartOffset() > 0
+          || offsets.getAbsenceOffset() > 0
+          || offsets.getPauseOffset() > 0) {
         head.addProcessorOffsets(offsets);
       }
       boolean rebuilds =
