@@ -42,8 +42,8 @@ In 4,000 seeds, 2,493 recorded a start under their ordinary faults. `UnprovedSta
 | From before `archive disable` | They have the barrier, and the archive ends where they do | The cluster marks the history as disabled, and repeats that until the store answers. Such an image exits, and a restore refuses `--archive-complete` |
 | From before `archive enable`, found by a model tester: 204 repeated effects | They paused, but could enable the same URL. That fenced the true history, and a restore from the new one looked exact | No archive is enabled before the resume, nor over a history that is neither marked nor known to be disabled |
 
-The mark follows the commit of the disable. Written first, it would make a healthy cluster exit after a crash between the two. It is no fence, because a cluster may disable its archive after a restore has replaced it.
-If the store never answers between the disable and the loss of the disks, the images equal a power loss. Only a pause after every power loss would cover that, so it stays an assumption.
+The mark follows the commit of the disable, or of its request. Written first, it would make a healthy cluster exit after a crash between the two. It is no fence, because a cluster may disable its archive after a restore has replaced it.
+If the store never answers between the disable and the loss of the disks, the images equal a power loss. So [a disable waits for the mark](bugs/images-from-before-an-unmarked-disable.md), unless the operator rules such images out.
 
 ## A report that outlived its node
 Consensus seed 84719 never committed again. A removed replica had reported before the start was recorded, and then stopped. Its report stayed in the round, so the record never reached "every node".

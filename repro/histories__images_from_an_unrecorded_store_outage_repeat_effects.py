@@ -42,7 +42,7 @@ with create_deployment() as deployment:
         time.sleep(2.5)
     deployment.save_images(nodes)
 
-    deployment.require_success("DELETE", "/v1/archive")
+    deployment.disable_archive_without_store()
     deployment.resume_providers()
     require_precondition(wait_until(lambda: len(effects) == len(STREAMS), 30), "the charges happen")
     deployment.kill_nodes(nodes)

@@ -525,9 +525,20 @@ public final class AdminClient {
     return transport.fetchJson(Request.create("GET", "storage"));
   }
 
-  /** Needs the root token. A later restore from that archive loses history. */
+  /**
+   * Needs the root token. A later restore from that archive loses history. It fails if the store
+   * has not recorded the disable yet, which then takes effect as soon as the store answers.
+   */
   public JsonNode disableArchive() {
     return transport.fetchJson(Request.create("DELETE", "archive"));
+  }
+
+  /**
+   * Like {@link #disableArchive}, but does not wait for the store. It declares that no earlier
+   * image of the disks will be started without {@code --restore}, which would repeat effects.
+   */
+  public JsonNode disableArchiveWithoutStore() {
+    return transport.fetchJson(Request.create("DELETE", "archive").withQuery("without_store", true));
   }
 
   /** Has a node read every object that a restore would need, which can take long. */

@@ -54,7 +54,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Real nodes archive to a directory, and are restored from it. */
 class ArchiveRestoreTest {
@@ -441,12 +440,28 @@ class ArchiveRestoreTest {
     assertThat(stopsEffectsOnAnImageFromBeforeADisable(true)).isTrue();
   }
 
+  /** No disable takes effect before the store has it, unless the operator rules out such images. */
   @Test
-  @ExpectedToFail(
-      value = "Neither the image nor the store has a record of the outage or the disable",
-      withExceptions = AssertionError.class)
-  void stopsEffectsOnAnImageFromBeforeAnOutageAndADisableThatNeverReachedTheStore() {
+  void stopsEffectsOnAnImageFromBeforeAnOutageAndADisableThatWaitedForTheStore() {
     assertThat(stopsEffectsOnAnImageFromBeforeADisable(false)).isTrue();
+  }
+
+  @Test
+  void pausesProvidersAfterARebootFromADisableThatWaitsForTheStore() throws Exception {
+    startArchived("a");
+    cluster.runScript("mv ../archive ../hidden");
+    assertThatThrownBy(() -> callAdmin(AdminClient::disableArchive))
+        .hasMessageContaining("--without-store");
+    cluster.stopAll();
+    cluster.runScript("rm -r witnesses && mv ../hidden ../archive");
+    try (Archive archive = Archive.openArchive(url)) {
+      archive.markDisabled(archive.findNewestHistory()); // As after a crash just before the commit.
+    }
+
+    startNodes(new String[] {"a"});
+
+    cluster.waitUntil("the archive is disabled", () -> !getMetadata().hasArchive());
+    assertThat(getMetadata().getConfiguration().getAwaitsDiskConfirmation()).isTrue();
   }
 
   /** Returns whether the node that boots from the image exits or pauses its providers. */
@@ -464,22 +479,21 @@ class ArchiveRestoreTest {
         cluster.runScript("mv ../archive ../hidden");
       }
       startNodes(new String[] {"a"});
-      callAdmin(AdminClient::disableArchive);
-      cluster.appendEvents("a", 12);
       if (isStoreReachable) {
-        cluster.waitUntil(
-            "the store has the disable",
-            () ->
-                !getMetadata().getConfiguration().getArchive().getBarrier()
-                    && getMetadata().getUnmarkedArchivesCount() == 0);
+        callAdmin(AdminClient::disableArchive);
+      } else {
+        assertThatThrownBy(() -> callAdmin(AdminClient::disableArchive))
+            .hasMessageContaining("--without-store");
+        assertThat(getMetadata().getConfiguration().getArchive().getBarrier()).isTrue();
+        cluster.runScript("mv ../hidden ../archive");
       }
+      cluster.waitUntil(
+          "the barrier is off", () -> !getMetadata().getConfiguration().getArchive().getBarrier());
+      cluster.appendEvents("a", 12);
       cluster.stopAll();
       cluster.runScript(
           "rm -r a witnesses && mv image a && for m in $(find a -name marker); do"
               + " cat $m > $m.link && mv $m.link $m; done");
-      if (!isStoreReachable) {
-        cluster.runScript("mv ../hidden ../archive");
-      }
 
       cluster.startNode("a", "--config=" + directory.resolve("providers.yaml"));
       BooleanSupplier stopsEffects =
@@ -647,7 +661,7 @@ class ArchiveRestoreTest {
   void refusesAnExactRestoreFromAnArchiveThatWasDisabled() throws Exception {
     startArchived("a");
     cluster.runScript("mv ../archive ../hidden");
-    assertThat(callAdmin(AdminClient::disableArchive).path("unmarked_archives")).hasSize(1);
+    assertThat(callAdmin(AdminClient::disableArchiveWithoutStore).path("unmarked_archives")).hasSize(1);
     cluster.stopAll();
     cluster.runScript("mv ../hidden ../archive");
     startNodes(new String[] {"a"});
@@ -666,7 +680,7 @@ class ArchiveRestoreTest {
     cluster.runScript("mv ../archive ../hidden && touch ../archive");
     cluster.runScript("cp -a a copy && rm -r a && mv copy a");
     startNodes(new String[] {"a"}, "--restore");
-    callAdmin(AdminClient::disableArchive);
+    callAdmin(AdminClient::disableArchiveWithoutStore);
     cluster.runScript("rm ../archive && mv ../hidden ../archive");
     cluster.waitUntil("the archive is marked", () -> getMetadata().getUnmarkedArchivesCount() == 0);
 
@@ -706,7 +720,7 @@ class ArchiveRestoreTest {
     if (isChecked) {
       waitUntilActive();
     }
-    callAdmin(AdminClient::disableArchive);
+    callAdmin(AdminClient::disableArchiveWithoutStore);
 
     ClusterConfiguration configuration = getMetadata().getConfiguration();
     assertThat(configuration.getUnprovedStartCount()).isOne();
@@ -980,7 +994,7 @@ class ArchiveRestoreTest {
     cluster.stopAll();
     cluster.runScript("mv ../archive ../hidden");
     startNodes(new String[] {"a"});
-    assertThat(callAdmin(AdminClient::disableArchive).path("state").asText()).isEqualTo("disabled");
+    assertThat(callAdmin(AdminClient::disableArchiveWithoutStore).path("state").asText()).isEqualTo("disabled");
     cluster.appendEvents("a", 12);
     cluster.runScript("mv ../hidden ../archive");
     callAdmin(admin -> admin.enableArchive(url, null));

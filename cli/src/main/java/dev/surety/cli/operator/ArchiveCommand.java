@@ -1,5 +1,6 @@
 package dev.surety.cli.operator;
 
+import dev.surety.client.AdminClient;
 import static dev.surety.cli.operator.Output.createColumn;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -62,13 +63,22 @@ public final class ArchiveCommand {
         "Stop uploading, and let effects go on without the archive. Needs the root token.",
         "A later restore from that archive loses history."
       })
-  void disableArchive(@Mixin Connection connection) throws IOException {
+  void disableArchive(@Mixin Connection connection,
+      @Option(names = "--without-store", description = "Do not wait for the store to record it. Declares that no earlier image of the disks will be started without --restore, which would repeat effects.")
+      boolean isWithoutStore) throws IOException {
     connection.runCommand(
-        (client, output) -> printStatus(output, client.getAdmin().disableArchive()));
+        (client, output) -> {
+          AdminClient admin = client.getAdmin();
+          printStatus(output, isWithoutStore ? admin.disableArchiveWithoutStore() : admin.disableArchive());
+        });
   }
 
-  /** Prints a paragraph if the restore waits for its declaration. */
+  /** Prints a paragraph if a disable waits for the store, or the restore for its declaration. */
   static void printConfirmationNotice(Output output, JsonNode status) {
+    if (status.path("disabling").asBoolean()) {
+      output.printLine("The archive will be disabled once its store answers. See `surety archive disable --help`.");
+      output.printLine("");
+    }
     if (status.path("awaits_confirmation").asBoolean()) {
       output.printLine(
           "The cluster was restored from an archive. Nothing is processed or sent until `surety recovery confirm`.");

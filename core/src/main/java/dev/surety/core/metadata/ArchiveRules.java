@@ -45,12 +45,28 @@ public final class ArchiveRules {
       }
       state.setArchive(settings.toBuilder().clearHistoryNumber().clearExactFromMs());
       markStartsChecked(state);
+    } else if (state.getArchive().getDisabling()) {
+      throw MetadataRules.createConflict(
+          "The archive is being disabled, which waits for its store. Run `surety archive disable`"
+              + " to finish that first");
     } else if (state.getArchive().getUrl().equals(settings.getUrl())) {
       state.getArchiveBuilder().setRetentionMs(settings.getRetentionMs());
     } else {
       throw MetadataRules.createConflict(
           "The cluster archives to %s. Run `surety archive disable` first"
               .formatted(state.getArchive().getUrl()));
+    }
+  }
+
+  /**
+   * Keeps the barrier until the store has the mark. Otherwise effects could follow that neither the
+   * store nor an earlier image of the disks would show.
+   */
+  static void requestDisable(ClusterMetadata.Builder state) {
+    if (state.hasArchive() && state.getConfiguration().getArchive().getBarrier()) {
+      state.getArchiveBuilder().setDisabling(true);
+    } else {
+      disableArchive(state);
     }
   }
 
@@ -72,6 +88,10 @@ public final class ArchiveRules {
 
   static void advanceArchive(ClusterMetadata.Builder state, AdvanceArchive command) {
     if (command.getMarkedDisabled()) {
+      if (state.getArchive().getDisabling()
+          && state.getArchive().getRequestId().equals(command.getRequestId())) {
+        disableArchive(state);
+      }
       List<ArchiveSettings> remaining =
           state.getUnmarkedArchivesList().stream()
               .filter(each -> !each.getRequestId().equals(command.getRequestId()))
@@ -122,6 +142,7 @@ public final class ArchiveRules {
           .clearHistoryNumber()
           .clearPurges()
           .clearStalled()
+          .clearDisabling()
           .clearExactFromMs();
       markStartsChecked(state);
     }

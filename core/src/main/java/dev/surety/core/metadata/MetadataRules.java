@@ -153,6 +153,7 @@ public final class MetadataRules {
       case FINISH_MOVE -> MemberRules.finishMove(next, command.getFinishMove());
       case ENABLE_ARCHIVE -> ArchiveRules.enableArchive(next, command);
       case DISABLE_ARCHIVE -> ArchiveRules.disableArchive(next);
+      case REQUEST_ARCHIVE_DISABLE -> ArchiveRules.requestDisable(next);
       case ADVANCE_ARCHIVE -> ArchiveRules.advanceArchive(next, command.getAdvanceArchive());
       case CONFIRM_RESTORE -> ArchiveRules.confirmRestore(next, command.getConfirmRestore());
       case CONFIRM_DEPLOYS ->

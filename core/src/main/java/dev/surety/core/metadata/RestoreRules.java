@@ -47,7 +47,7 @@ public final class RestoreRules {
     if (!configuration.getArchive().getBarrier()) {
       requireDiskConfirmation(state);
     } else if (state.hasArchive()) {
-      if (state.getArchive().getStalled()) {
+      if (state.getArchive().getStalled() || state.getArchive().getDisabling()) {
         requireDiskConfirmation(state); // The archive cannot show what followed a disable.
       }
       // It is set again once every group has passed its check and archived this configuration.

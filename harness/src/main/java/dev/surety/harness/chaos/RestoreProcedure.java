@@ -110,7 +110,7 @@ final class RestoreProcedure {
 
   /** Starts a history with new base snapshots, after which the earlier ones are deleted. */
   void reenableArchive() {
-    cluster.getClient().sendJson("DELETE", "/v1/archive", new byte[0]);
+    cluster.getClient().sendJson("DELETE", "/v1/archive?without_store=true", new byte[0]);
     enableArchive(RETENTION);
   }
 

@@ -1,5 +1,7 @@
 package dev.surety.node.archive;
 
+import java.util.ArrayList;
+import dev.surety.protocol.ClusterMetadata;
 import dev.surety.archive.Archive;
 import dev.surety.archive.proto.History;
 import dev.surety.node.MetadataService;
@@ -14,7 +16,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 
 /**
- * Records in each disabled archive that the cluster has continued without it, as soon as its store
+ * Records in each disabled archive that the cluster continues without it, as soon as its store
  * answers. A restore and a start from older disks read that. Belongs to the archive's thread.
  */
 final class DisableRecorder {
@@ -29,7 +31,7 @@ final class DisableRecorder {
 
   void runPending() {
     List<ArchiveSettings> unmarked =
-        metadata.getLeaderTerm() > 0 ? metadata.getMetadata().getUnmarkedArchivesList() : List.of();
+        metadata.getLeaderTerm() > 0 ? listUnmarked(metadata.getMetadata()) : List.of();
     tasks.keySet().retainAll(unmarked);
     for (ArchiveSettings settings : unmarked) {
       tasks
@@ -38,6 +40,23 @@ final class DisableRecorder {
               _ -> new BackgroundTask<>(executor, "mark " + settings.getUrl() + " as disabled"))
           .pollResult(() -> markDisabled(settings));
     }
+  }
+
+  /** After a recovery, a requested disable has to wait for the history that it can mark. */
+  private static List<ArchiveSettings> listUnmarked(ClusterMetadata current) {
+    ArchiveSettings settings = current.getArchive();
+    if (!settings.getDisabling() || settings.getHistoryNumber() == 0) {
+      return current.getUnmarkedArchivesList();
+    }
+    List<ArchiveSettings> unmarked = new ArrayList<>(current.getUnmarkedArchivesList());
+    // Only the fields that do not change, because they identify the task.
+    unmarked.add(
+        ArchiveSettings.newBuilder()
+            .setUrl(settings.getUrl())
+            .setRequestId(settings.getRequestId())
+            .setHistoryNumber(settings.getHistoryNumber())
+            .build());
+    return unmarked;
   }
 
   private boolean markDisabled(ArchiveSettings settings)

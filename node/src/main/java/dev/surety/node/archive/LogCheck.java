@@ -1,6 +1,7 @@
 package dev.surety.node.archive;
 
 import dev.surety.archive.Archive;
+import dev.surety.protocol.ArchiveSettings;
 import dev.surety.archive.proto.Base;
 import dev.surety.archive.proto.Batch;
 import dev.surety.archive.proto.Cut;
@@ -63,11 +64,14 @@ record LogCheck(ArchiveSession session, int group, ReplicatedLog log, MetadataSe
         lacksEntries ? Verdict.LACKS_ENTRIES : Verdict.CURRENT);
   }
 
-  /** The mark follows the commit of a disable, so current metadata has that commit. */
+  /** The mark follows the commit of a disable or of its request, so current metadata has that. */
   private boolean lacksDisable() throws IOException, InterruptedException, ExecutionException {
     History history = session.getHistory();
-    return session.getArchive().isDisabled(history.getNumber())
-        && readMetadata().getArchive().getRequestId().equals(history.getRequestId());
+    if (!session.getArchive().isDisabled(history.getNumber())) {
+      return false;
+    }
+    ArchiveSettings settings = readMetadata().getArchive();
+    return settings.getRequestId().equals(history.getRequestId()) && !settings.getDisabling();
   }
 
   private ClusterMetadata readMetadata() throws InterruptedException, ExecutionException {

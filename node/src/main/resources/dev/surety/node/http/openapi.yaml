@@ -519,6 +519,7 @@ components:
         exact_from: {type: [string, "null"], description: From this time a restore to the archive's end is exact}
         awaits_confirmation: {type: boolean, description: "The cluster was restored, and processes and sends nothing until POST /v1/recovery/confirm"}
         test_copy: {type: boolean}
+        disabling: {type: boolean, description: A disable waits for the store}
         groups:
           type: array
           items:
@@ -1438,6 +1439,9 @@ paths:
       operationId: disableArchive
       summary: Let effects go on without the archive. Needs the root token
       x-scope: admin
+      description: The disable takes effect once the store has recorded it. A 409 says that it still waits for that.
+      parameters:
+        - {name: without_store, in: query, schema: {type: boolean}, description: "Disable at once. Declares that no earlier image of the disks will be started without --restore"}
       responses: *archiveResponses
   /v1/archive/verify:
     post:

@@ -28,6 +28,7 @@ final class ArchiveJson {
     Json.writeTime(json, "exact_from", settings.getExactFromMs());
     json.writeBooleanField("awaits_confirmation", flags.getAwaitsConfirmation());
     json.writeBooleanField("test_copy", flags.getTestCopy());
+    json.writeBooleanField("disabling", settings.getDisabling());
     Json.writeObjects(
         json,
         "groups",

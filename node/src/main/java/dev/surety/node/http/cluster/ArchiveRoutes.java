@@ -1,5 +1,9 @@
 package dev.surety.node.http.cluster;
 
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import dev.surety.node.http.QueryParameters;
+import dev.surety.protocol.Rule;
 import dev.surety.archive.Archive;
 import dev.surety.archive.ArchiveException;
 import dev.surety.archive.proto.History;
@@ -32,6 +36,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 public final class ArchiveRoutes {
   private static final String PATH = "/v1/archive";
   private static final long MAX_RETENTION_SECONDS = Duration.ofDays(36_500).toSeconds();
+  private static final long DISABLE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
+  private static final Executor AFTER_POLL_INTERVAL = CompletableFuture.delayedExecutor(20, TimeUnit.MILLISECONDS);
 
   private record Verified(Archive.Verification objects, ArchivedCluster cluster) {}
 
@@ -53,7 +59,7 @@ public final class ArchiveRoutes {
             Access.READ,
             exchange -> sendStatus(exchange, CompletableFuture.completedFuture(api.getMetadata()))),
         Route.put(PATH, Access.ADMIN, this::enableArchive),
-        Route.delete(PATH, Access.ADMIN, this::disableArchive),
+        Route.delete(PATH, Access.ADMIN, this::disableArchive, "without_store"),
         Route.post(PATH + "/verify", Access.ADMIN, this::verifyArchive),
         Route.post("/v1/recovery/confirm", Access.ADMIN, this::confirmRestore));
   }
@@ -146,15 +152,43 @@ public final class ArchiveRoutes {
 
   private void disableArchive(Exchange exchange) {
     requireRoot(exchange);
-    MetadataCommand.Builder command = MetadataCommand.newBuilder().setDisableArchive(true);
+    boolean isWithoutStore = QueryParameters.parseFlag(exchange, "without_store");
     sendStatus(
         exchange,
         api.readCurrentMetadata()
-            .thenCompose(
-                metadata ->
-                    metadata.hasArchive()
-                        ? api.submitCommand(exchange, command)
-                        : CompletableFuture.completedFuture(metadata)));
+            .thenCompose(metadata -> submitDisable(exchange, metadata, isWithoutStore)));
+  }
+
+  private CompletableFuture<ClusterMetadata> submitDisable(
+      Exchange exchange, ClusterMetadata metadata, boolean isWithoutStore) {
+    if (!metadata.hasArchive()) {
+      return CompletableFuture.completedFuture(metadata);
+    }
+    if (isWithoutStore || !Rule.MARKED_DISABLES.holdsAt(metadata.getConfiguration().getFeatureVersion())) {
+      return api.submitCommand(exchange, MetadataCommand.newBuilder().setDisableArchive(true));
+    }
+    MetadataCommand request =
+        MetadataCommand.newBuilder().setRequestArchiveDisable(true).setDeadlineMs(exchange.getDeadlineMs()).build();
+    return api.auditCompletion(exchange, api.backend().metadata().submitCommand(request).thenApply(ApiContext::requireMetadata))
+        .thenCompose(requested -> awaitDisable(requested, System.nanoTime() + DISABLE_TIMEOUT_NS));
+  }
+
+  private CompletableFuture<ClusterMetadata> awaitDisable(ClusterMetadata known, long deadlineNs) {
+    ClusterMetadata local = api.getMetadata();
+    ClusterMetadata current = local.getVersion() > known.getVersion() ? local : known;
+    if (!current.getArchive().getDisabling()) {
+      return CompletableFuture.completedFuture(current);
+    }
+    if (System.nanoTime() - deadlineNs >= 0) {
+      throw new ApiException(
+          409,
+          "The archive will be disabled once its store has recorded that, and effects need the"
+              + " archive until then. To go on without the store, add --without-store. That"
+              + " declares that no earlier image of the disks will be started without --restore,"
+              + " because it would repeat effects");
+    }
+    return CompletableFuture.completedFuture(current)
+        .thenComposeAsync(_ -> awaitDisable(current, deadlineNs), AFTER_POLL_INTERVAL);
   }
 
   private void confirmRestore(Exchange exchange) {
