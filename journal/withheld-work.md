@@ -15,7 +15,7 @@ Now it is nearly all of them, but in bulk steps. Restores from the archive are t
 ## Choices
 | Question | Chosen | Rejected, by reading |
 |---|---|---|
-| When does a descendant end? | In the entry that records it. A processor that answers each failure would loop, so beyond 16 steps each waits for `doubt_timeout` | In the reconciler: it holds up new work in the lane, and loops as well |
+| When does a descendant end? | In the entry that records it. A processor that answers each failure would loop, so beyond 16 steps each waits for `doubt_timeout`, [other work or a decision](bugs/chain-of-withheld-work-blocks-its-lane.md) | In the reconciler: it holds up new work in the lane, and loops as well |
 | Which settings does the lookup use? | The current ones. An effect under the key counts at any account, so withheld work has no pin and needs no repin | The pinned ones: a rotated secret would fail every lookup |
 | A lookup reports `pending` | It is polled, so that new work does not overtake it | `outcome_unknown` at once: the operator would deny a running job |
 | A cancel or supersede after the outcome | It is recorded, and a bulk resubmit leaves the obligation out, as it does an overdue one | Ignoring it: the bulk step would send a reminder that a payment had cancelled |

@@ -1,5 +1,6 @@
 package dev.surety.core;
 
+import dev.surety.protocol.ObligationFilter;
 import static dev.surety.core.PartitionFixture.KEYS_ONLY;
 import static dev.surety.core.PartitionFixture.createObligation;
 import static dev.surety.protocol.BulkAction.BULK_ACTION_CANCEL;
@@ -383,6 +384,49 @@ class RestorePolicyTest extends RestoreTestBase {
 
     assertThat(listCauses()).hasSize(18);
     assertThat(fixture.calls).isEmpty();
+  }
+
+  @Test
+  void endOfALongChainDoesNotBlockNewWorkOfItsLane() {
+    withholdChain(20);
+
+    appendEvents("order2");
+    runWorker();
+
+    assertThat(listSentTargets()).containsExactly("t");
+    assertThat(listOffsets(ObligationFilter.OBLIGATION_FILTER_WITHHELD)).hasSize(18);
+  }
+
+  @Test
+  void decisionListsTheRestOfALongChain() {
+    withholdChain(20);
+
+    denyObligation(FIRST);
+    runWorker();
+
+    assertThat(listOffsets(ObligationFilter.OBLIGATION_FILTER_WITHHELD)).hasSize(19);
+    assertThat(getCounts().getDeniedCount()).isOne();
+    assertThat(getCounts().getOpenCount()).isZero();
+    assertThat(fixture.calls).isEmpty();
+  }
+
+  /** Each order records an obligation, and so does each outcome of the first order's chain. */
+  private void withholdChain(int length) {
+    deployVersion(1, "order", OUTCOME_TYPE);
+    int[] chainCount = {0};
+    code =
+        (event, output) -> {
+          boolean isNewWork = event.getId().equals("order2");
+          boolean isFulfilled = event.getData().toStringUtf8().contains("fulfilled");
+          if (isNewWork || (!isFulfilled && chainCount[0]++ < length)) {
+            output.addObligations(createObligation("t"));
+          }
+        };
+    appendEvents("order1");
+    recordRestore();
+    fixture.grantPermits();
+    runWorker();
+    assertThat(listOffsets(ObligationFilter.OBLIGATION_FILTER_WITHHELD)).hasSize(17);
   }
 
   @Test

@@ -882,6 +882,35 @@ class ArchiveRestoreTest {
             String.valueOf(cluster.getNode("b").status().getNotReadyReason()).contains("--peers"));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoresOnceASurvivingNodeThatItsPeersOmitHasStopped(boolean wasRestored) throws Exception {
+    startArchived("a", "b", "c");
+    appendArchivedEvents();
+    if (wasRestored) {
+      cluster.stopAll();
+      restoreCluster("a", "b", "c");
+      waitUntilActive();
+    }
+    cluster.stopNode("a");
+    cluster.stopNode("b");
+    cluster.waitUntil(
+        "the survivor has no metadata leader",
+        () -> cluster.getNode("c").status().getLocalStatus().getMetadataLeaderId().isEmpty());
+    cluster.runScript("rm -r a");
+    cluster.selfListingIds.add("a");
+
+    cluster.startNode("a", "--restore-from=" + url);
+    cluster.waitUntil(
+        "the node names the survivor",
+        () -> String.valueOf(cluster.getNode("a").status().getNotReadyReason()).contains("Node 'c', which --peers omits"));
+    cluster.stopNode("c");
+
+    cluster.waitUntilReady();
+    assertThat(getMetadata().getConfiguration().getRecoveryCount()).isEqualTo(wasRestored ? 2 : 1);
+    cluster.checkEvents("a");
+  }
+
   @Test
   void deletesExpiredObjectsAndArchivesTheLastAppendsAtACleanStop() throws Exception {
     startArchived("a");

@@ -209,6 +209,8 @@ public enum Rule {
    * work.
    */
   WITHHELD_DECISIONS(4),
+  /** Other work or an operator's decision ends the delay of a long chain of withheld work. */
+  WITHHELD_LOOPS(4),
   /** Work from before a recovery that lost history is never sent. Replaces the rules above. */
   WITHHELD_WORK(3),
   /** The metadata has the archive's settings, and a cluster can be created from an archive. */

@@ -1,5 +1,6 @@
 package dev.surety.core.apply;
 
+import dev.surety.core.obligation.WithheldLoops;
 import dev.surety.core.checkpoint.FailureDecisions;
 import dev.surety.core.effect.Contracts;
 import dev.surety.core.effect.EffectRules;
@@ -56,6 +57,15 @@ final class OperatorApplier {
   }
 
   CommandResult applyRequest() {
+    CommandResult result = applyAction();
+    if (result instanceof CommandResult.Applied
+        && (request.hasResolve() || request.hasResubmitOffset() || request.hasDismissOffset())) {
+      WithheldLoops.endDelays(stream, /* restartsCount= */ true);
+    }
+    return result;
+  }
+
+  private CommandResult applyAction() {
     return switch (request.getActionCase()) {
       case CANCEL_OFFSET -> cancelObligation(request.getCancelOffset());
       case RESOLVE ->

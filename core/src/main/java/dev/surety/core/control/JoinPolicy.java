@@ -70,7 +70,13 @@ record JoinPolicy(ControllerOptions options) {
   private List<ControlAction> planCreation(ObservedStatus observed) {
     for (NodeStatus peer : observed.listOtherNodes(options.nodeId())) {
       if (peer.getMetadataVersion() > 0) {
-        return List.of(DelayJoin.forFetch(peer.getNodeId()));
+        NodeStatus own = observed.nodes().get(options.nodeId());
+        return List.of(
+            own != null && own.hasRestoreSource() && !options.peerIds().contains(peer.getNodeId())
+                ? new DelayJoin(
+                    "Node '%s', which --peers omits, still runs with the data of a cluster. To restore, stop it. To join that cluster, omit --restore-from"
+                        .formatted(peer.getNodeId()))
+                : DelayJoin.forFetch(peer.getNodeId()));
       }
     }
     List<String> ids = options.peerIds().isEmpty() ? List.of(options.nodeId()) : options.peerIds();

@@ -1,5 +1,6 @@
 package dev.surety.core.metadata;
 
+import dev.surety.protocol.RestoreSource;
 import dev.surety.core.restore.RestorePolicy;
 import dev.surety.protocol.AdvanceArchive;
 import dev.surety.protocol.ArchiveConfiguration;
@@ -207,6 +208,16 @@ public final class ArchiveRules {
             > state.getConfiguration().getRecoveryCount()
         ? restored
         : state;
+  }
+
+  /** An operator removes --restore-until afterwards, and changes the URL when the archive moves. */
+  public static boolean isSameRestore(RestoreSource given, ClusterMetadata current) {
+    RestoreSource recorded = current.getArchiveRestore().getSource();
+    return given.equals(recorded)
+        || given.equals(recorded.toBuilder().clearUntilMs().build())
+        || (current.hasArchiveRestore()
+            && given.equals(
+                RestoreSource.newBuilder().setUrl(current.getArchive().getUrl()).build()));
   }
 
   /** An unconfirmed restore has paused them all, so its own list still applies. */

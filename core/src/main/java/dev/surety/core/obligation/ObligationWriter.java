@@ -129,6 +129,10 @@ public final class ObligationWriter {
       withholdIfAmbiguous(stream, offset, source);
     } else if (open.getWithheld() && !open.getInWithheldLoop()) {
       settleObligation(stream, offset, open.build(), WithheldApplier.WITHHELD_OUTCOME);
+    } else if (open.getWithheld()) {
+      WithheldLoops.recordDelay(stream, offset);
+    } else if (policy.lossyCount() > 0 && !recorded.hasResubmittedFromOffset()) {
+      WithheldLoops.endDelays(stream, /* restartsCount= */ false);
     }
     return offset;
   }

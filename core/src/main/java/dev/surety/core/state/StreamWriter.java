@@ -111,6 +111,20 @@ public final class StreamWriter {
     changed = true;
   }
 
+  /** Returns the offset from which obligations can be in a withheld loop, or -1 if none is. */
+  public long getWithheldLoopOffset() {
+    return getHead().hasWithheldLoopOffset() ? getHead().getWithheldLoopOffset() : -1;
+  }
+
+  public void setWithheldLoopOffset(long offset) {
+    if (offset < 0) {
+      getHead().clearWithheldLoopOffset();
+    } else {
+      getHead().setWithheldLoopOffset(offset);
+    }
+    changed = true;
+  }
+
   public long getOpenObligationCount() {
     return getHead().getOpenObligationCount();
   }

@@ -109,7 +109,7 @@ public final class ArchiveRestorer implements ControllerRunner.Creator, AutoClos
           ? describeStep("Verifying the archive", planTask)
           : Objects.requireNonNullElse(controllerStep, "Adopting the cluster's metadata");
     }
-    if (source != null && !isSameRestore(source, current)) {
+    if (source != null && !ArchiveRules.isSameRestore(source, current)) {
       throw new IOException(
           "--restore-from needs an empty data directory on every node, but this node or a peer has"
               + " the data of a cluster that these options did not create. To restore, stop every"
@@ -128,16 +128,6 @@ public final class ArchiveRestorer implements ControllerRunner.Creator, AutoClos
   public void close() {
     executor.shutdownNow();
     executor.close();
-  }
-
-  /** An operator removes --restore-until afterwards, and changes the URL when the archive moves. */
-  private static boolean isSameRestore(RestoreSource given, ClusterMetadata current) {
-    RestoreSource recorded = current.getArchiveRestore().getSource();
-    return given.equals(recorded)
-        || given.equals(recorded.toBuilder().clearUntilMs().build())
-        || (current.hasArchiveRestore()
-            && given.equals(
-                RestoreSource.newBuilder().setUrl(current.getArchive().getUrl()).build()));
   }
 
   /** Repeats {@code work} after the store's failures, and ends the node after any other. */

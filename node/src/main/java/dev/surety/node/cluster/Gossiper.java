@@ -1,6 +1,8 @@
 package dev.surety.node.cluster;
 
 import dev.surety.core.metadata.MetadataTables;
+import dev.surety.protocol.RestoreSource;
+import dev.surety.core.metadata.ArchiveRules;
 import dev.surety.core.metadata.RecoveryHistory;
 import dev.surety.core.metadata.RestoreRules;
 import dev.surety.core.time.ClusterClock;
@@ -185,7 +187,7 @@ public final class Gossiper {
       needsWholeMetadata.set(true);
       return CompletableFuture.failedFuture(e);
     }
-    boolean hasOwnCluster = reply.hasMetadata() && isOwnCluster(peerId, metadata);
+    boolean hasOwnCluster = reply.hasMetadata() && isOwnCluster(peerId, metadata, reply.getStatus());
     if (hasOwnCluster && RecoveryHistory.haveDiverged(copy.get(), metadata)) {
       divergedIds.add(peerId);
       copy.checkDivergedPeers(
@@ -271,13 +273,18 @@ public final class Gossiper {
   /**
    * Another cluster may dial a reused address, so an unlisted node's metadata must name this one.
    */
-  private boolean isOwnCluster(String peerId, ClusterMetadata metadata) {
+  private boolean isOwnCluster(String peerId, ClusterMetadata metadata, NodeStatus peer) {
     String clusterId = copy.get().getConfiguration().getClusterId();
     if (!clusterId.isEmpty()) {
       return clusterId.equals(metadata.getConfiguration().getClusterId());
     }
-    return peerIds.contains(peerId)
-        || metadata.getMembersList().stream()
+    if (peerIds.contains(peerId)) {
+      return true;
+    }
+    // A node that has kept the option after its restore rejoins, but only a cluster that works.
+    RestoreSource source = options.restoreSource();
+    return (source == null || (ArchiveRules.isSameRestore(source, metadata) && !peer.getMetadataLeaderId().isEmpty()))
+        && metadata.getMembersList().stream()
             .anyMatch(
                 member ->
                     member.getId().equals(options.getNodeId())
