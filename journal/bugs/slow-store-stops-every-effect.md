@@ -5,6 +5,6 @@
 - **How it showed.** With 4 s for each PUT, no effect happened, and the archive reported nothing.
 - **Cause.** An upload of over 3.5 s leaves no usable lease.
 - **Fix.** Such an upload is an error in `archive status` and the node's log, until a faster one follows.
-- **Not done, or wrong at first.** Effects still wait. A longer lease would have to be recorded, since a restore relies on its bound.
+- **Not done, or wrong at first.** Effects still waited, until [a longer lease was recorded](slow-uploads-leave-no-lease.md).
 - **Test.** The script.
 - **Cost.** None.

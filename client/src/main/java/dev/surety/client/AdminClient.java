@@ -538,7 +538,8 @@ public final class AdminClient {
    * image of the disks will be started without {@code --restore}, which would repeat effects.
    */
   public JsonNode disableArchiveWithoutStore() {
-    return transport.fetchJson(Request.create("DELETE", "archive").withQuery("without_store", true));
+    return transport.fetchJson(
+        Request.create("DELETE", "archive").withQuery("without_store", true));
   }
 
   /** Has a node read every object that a restore would need, which can take long. */

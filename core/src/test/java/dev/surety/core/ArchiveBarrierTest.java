@@ -17,6 +17,7 @@ import dev.surety.core.leader.ArchiveBarrier;
 import dev.surety.core.port.ProviderGateway;
 import dev.surety.core.state.StreamKeys;
 import dev.surety.protocol.ArchiveConfiguration;
+import dev.surety.protocol.ArchiveState;
 import dev.surety.protocol.BulkRequest;
 import dev.surety.protocol.CallKind;
 import dev.surety.protocol.Contract;
@@ -36,7 +37,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ArchiveBarrierTest extends EffectTestBase {
   static final ArchiveConfiguration BARRIER =
@@ -65,13 +65,40 @@ class ArchiveBarrierTest extends EffectTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "An upload of over 3.5 s leaves no usable lease",
-      withExceptions = AssertionError.class)
   void sendsIfEachUploadTakesFourSeconds() {
     runWithSlowUploads(Duration.ofSeconds(4));
 
     assertThat(countCalls(CALL_KIND_SEND)).isOne();
+  }
+
+  @Test
+  void usesTheLongLeaseOnlyOnceARestoreWouldKnowOfIt() {
+    startWithStalledArchive(KEYS, EVIDENCE_KIND_APPLIED);
+    recordObligation("s");
+    for (int count = 0; count < 30 && getArchiveState().getLongLeaseIndex() == 0; count++) {
+      fixture.uploadLog(Duration.ofSeconds(4));
+    }
+    assertThat(countCalls(CALL_KIND_SEND)).isZero();
+
+    fixture.uploadLog(Duration.ofSeconds(4));
+    fixture.restoreArchive(next -> next);
+
+    assertThat(getArchiveState().getLostSuffixesList().getLast().getHadLongLease()).isTrue();
+  }
+
+  @Test
+  void returnsToTheOrdinaryLeaseOnceUploadsAreFast() {
+    runWithSlowUploads(Duration.ofSeconds(4));
+
+    for (int count = 0; count < 30; count++) {
+      fixture.uploadLog(Duration.ofSeconds(1));
+    }
+
+    assertThat(getArchiveState().getLongLeaseIndex()).isZero();
+  }
+
+  private ArchiveState getArchiveState() {
+    return fixture.partition.getState().getArchive();
   }
 
   /** Records an obligation, and completes 30 consecutive uploads of {@code uploadDuration}. */

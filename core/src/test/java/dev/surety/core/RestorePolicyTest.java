@@ -1,6 +1,5 @@
 package dev.surety.core;
 
-import dev.surety.protocol.ObligationFilter;
 import static dev.surety.core.PartitionFixture.KEYS_ONLY;
 import static dev.surety.core.PartitionFixture.createObligation;
 import static dev.surety.protocol.BulkAction.BULK_ACTION_CANCEL;
@@ -14,6 +13,7 @@ import dev.surety.protocol.Contract;
 import dev.surety.protocol.Event;
 import dev.surety.protocol.EvidenceKind;
 import dev.surety.protocol.FeatureVersions;
+import dev.surety.protocol.ObligationFilter;
 import dev.surety.protocol.OperatorRequest;
 import dev.surety.protocol.StartPosition;
 import dev.surety.protocol.WaitReason;

@@ -661,7 +661,8 @@ class ArchiveRestoreTest {
   void refusesAnExactRestoreFromAnArchiveThatWasDisabled() throws Exception {
     startArchived("a");
     cluster.runScript("mv ../archive ../hidden");
-    assertThat(callAdmin(AdminClient::disableArchiveWithoutStore).path("unmarked_archives")).hasSize(1);
+    assertThat(callAdmin(AdminClient::disableArchiveWithoutStore).path("unmarked_archives"))
+        .hasSize(1);
     cluster.stopAll();
     cluster.runScript("mv ../hidden ../archive");
     startNodes(new String[] {"a"});
@@ -903,7 +904,9 @@ class ArchiveRestoreTest {
     cluster.startNode("a", "--restore-from=" + url);
     cluster.waitUntil(
         "the node names the survivor",
-        () -> String.valueOf(cluster.getNode("a").status().getNotReadyReason()).contains("Node 'c', which --peers omits"));
+        () ->
+            String.valueOf(cluster.getNode("a").status().getNotReadyReason())
+                .contains("Node 'c', which --peers omits"));
     cluster.stopNode("c");
 
     cluster.waitUntilReady();
@@ -1023,7 +1026,8 @@ class ArchiveRestoreTest {
     cluster.stopAll();
     cluster.runScript("mv ../archive ../hidden");
     startNodes(new String[] {"a"});
-    assertThat(callAdmin(AdminClient::disableArchiveWithoutStore).path("state").asText()).isEqualTo("disabled");
+    assertThat(callAdmin(AdminClient::disableArchiveWithoutStore).path("state").asText())
+        .isEqualTo("disabled");
     cluster.appendEvents("a", 12);
     cluster.runScript("mv ../hidden ../archive");
     callAdmin(admin -> admin.enableArchive(url, null));

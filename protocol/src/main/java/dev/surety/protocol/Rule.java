@@ -189,6 +189,8 @@ public enum Rule {
   CHECKED_SENT_EVENTS(4),
   /** After a recovery, an operator names the processors whose registration it may have lost. */
   CONFIRMED_DEPLOYS(4),
+  /** A partition records that its leaders use a longer upload lease, because the store is slow. */
+  LONG_UPLOAD_LEASES(4),
   /** The barrier of a disabled archive can stay until its store has the mark of that. */
   MARKED_DISABLES(4),
   /** The metadata records the recovery after which a provider was last resumed. */

@@ -1,10 +1,10 @@
 package dev.surety.cli.operator;
 
-import dev.surety.client.AdminClient;
 import static dev.surety.cli.operator.Output.createColumn;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.surety.cli.operator.Converters.DurationConverter;
+import dev.surety.client.AdminClient;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -63,20 +63,27 @@ public final class ArchiveCommand {
         "Stop uploading, and let effects go on without the archive. Needs the root token.",
         "A later restore from that archive loses history."
       })
-  void disableArchive(@Mixin Connection connection,
-      @Option(names = "--without-store", description = "Do not wait for the store to record it. Declares that no earlier image of the disks will be started without --restore, which would repeat effects.")
-      boolean isWithoutStore) throws IOException {
+  void disableArchive(
+      @Mixin Connection connection,
+      @Option(
+              names = "--without-store",
+              description =
+                  "Do not wait for the store to record it. Declares that no earlier image of the disks will be started without --restore, which would repeat effects.")
+          boolean isWithoutStore)
+      throws IOException {
     connection.runCommand(
         (client, output) -> {
           AdminClient admin = client.getAdmin();
-          printStatus(output, isWithoutStore ? admin.disableArchiveWithoutStore() : admin.disableArchive());
+          printStatus(
+              output, isWithoutStore ? admin.disableArchiveWithoutStore() : admin.disableArchive());
         });
   }
 
   /** Prints a paragraph if a disable waits for the store, or the restore for its declaration. */
   static void printConfirmationNotice(Output output, JsonNode status) {
     if (status.path("disabling").asBoolean()) {
-      output.printLine("The archive will be disabled once its store answers. See `surety archive disable --help`.");
+      output.printLine(
+          "The archive will be disabled once its store answers. See `surety archive disable --help`.");
       output.printLine("");
     }
     if (status.path("awaits_confirmation").asBoolean()) {

@@ -1,6 +1,5 @@
 package dev.surety.core.apply;
 
-import dev.surety.core.obligation.WithheldLoops;
 import dev.surety.core.checkpoint.FailureDecisions;
 import dev.surety.core.effect.Contracts;
 import dev.surety.core.effect.EffectRules;
@@ -13,6 +12,7 @@ import dev.surety.core.obligation.ObligationWriter;
 import dev.surety.core.obligation.OutcomeResolutions;
 import dev.surety.core.obligation.WithheldApplier;
 import dev.surety.core.obligation.WithheldIndex;
+import dev.surety.core.obligation.WithheldLoops;
 import dev.surety.core.port.ProviderGateway;
 import dev.surety.core.processor.TimerApplier;
 import dev.surety.core.record.RecordEvents;

@@ -10,6 +10,7 @@ import dev.surety.protocol.AdvanceEpoch;
 import dev.surety.protocol.ArchiveConfiguration;
 import dev.surety.protocol.ArchiveState;
 import dev.surety.protocol.Command;
+import dev.surety.protocol.Rule;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableSet;
@@ -22,8 +23,11 @@ public final class ArchiveBarrier {
   /** A request is written within this time of the start of an upload, and so of a fence. */
   public static final long UPLOAD_LEASE_NS = MILLISECONDS.toNanos(5_000);
 
+  /** The same for a slow store, once the archive has the record of that, which a restore reads. */
+  public static final long LONG_UPLOAD_LEASE_NS = MILLISECONDS.toNanos(15_000);
+
   /** Leaves an attempt time to commit and to connect. */
-  private static final long MIN_REMAINING_LEASE_NS = MILLISECONDS.toNanos(1_500);
+  public static final long MIN_REMAINING_LEASE_NS = MILLISECONDS.toNanos(1_500);
 
   private static final long EPOCH_MS = 10_000;
   private static final long STALL_NS = MILLISECONDS.toNanos(1_000);
@@ -62,6 +66,13 @@ public final class ArchiveBarrier {
   private long seenUploadStartNs = Long.MIN_VALUE;
   private long seenIndex;
   private long uploadIntervalNs;
+
+  /** The consecutive uploads, up to two, that have left no usable part of the ordinary lease. */
+  private int slowUploadCount;
+
+  /** The last upload took at most half of what the ordinary lease allows. */
+  private boolean wasUploadFast;
+
   private long measuredSinceNs;
   private long nextEpochNs = Long.MIN_VALUE;
   private boolean closed;
@@ -99,7 +110,12 @@ public final class ArchiveBarrier {
 
   /** Returns the monotonic time from which no send or prepare call may be written. */
   public long getLeaseEndNs() {
-    return state.hasBarrier() ? log.getUploadStartNs() + UPLOAD_LEASE_NS : Long.MAX_VALUE;
+    return state.hasBarrier() ? log.getUploadStartNs() + getLeaseNs() : Long.MAX_VALUE;
+  }
+
+  private long getLeaseNs() {
+    long index = state.getArchive().getLongLeaseIndex();
+    return index > 0 && isArchived(index) ? LONG_UPLOAD_LEASE_NS : UPLOAD_LEASE_NS;
   }
 
   /** Whether a request that starts now is likely to be written within the lease. */
@@ -153,6 +169,10 @@ public final class ArchiveBarrier {
     }
     if (uploadStartNs != seenUploadStartNs && seenUploadStartNs != Long.MIN_VALUE) {
       uploadIntervalNs = Math.clamp(uploadStartNs - seenUploadStartNs, 0, STALL_NS);
+      long durationNs = clock.getMonotonicNs() - uploadStartNs;
+      long maxDurationNs = UPLOAD_LEASE_NS - MIN_REMAINING_LEASE_NS;
+      slowUploadCount = durationNs < maxDurationNs ? 0 : Math.min(slowUploadCount + 1, 2);
+      wasUploadFast = durationNs <= maxDurationNs / 2;
     }
     seenUploadStartNs = uploadStartNs;
     seenIndex = archivedIndex;
@@ -216,6 +236,11 @@ public final class ArchiveBarrier {
         AdvanceEpoch.newBuilder()
             .setExpectedEpoch(archive.getEpoch())
             .setElapsedMs(NANOSECONDS.toMillis(nowNs - measuredSinceNs));
+    // One slow upload also ends each outage of the store.
+    command.setNeedsLongLease(
+        archive.getLongLeaseIndex() > 0
+            ? !wasUploadFast
+            : slowUploadCount > 1 && state.hasCommitted(Rule.LONG_UPLOAD_LEASES));
     measuredSinceNs = nowNs;
     nextEpochNs = nowNs + MILLISECONDS.toNanos(EPOCH_MS);
     isAdvancingEpoch = true;

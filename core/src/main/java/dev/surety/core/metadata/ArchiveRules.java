@@ -1,6 +1,5 @@
 package dev.surety.core.metadata;
 
-import dev.surety.protocol.RestoreSource;
 import dev.surety.core.restore.RestorePolicy;
 import dev.surety.protocol.AdvanceArchive;
 import dev.surety.protocol.ArchiveConfiguration;
@@ -15,6 +14,7 @@ import dev.surety.protocol.MetadataCommand;
 import dev.surety.protocol.Placement;
 import dev.surety.protocol.ProviderDefinition;
 import dev.surety.protocol.Recovery;
+import dev.surety.protocol.RestoreSource;
 import dev.surety.protocol.Rule;
 import dev.surety.protocol.SetProviderPaused;
 import java.util.List;

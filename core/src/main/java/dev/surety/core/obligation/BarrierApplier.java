@@ -17,6 +17,7 @@ import dev.surety.protocol.LostSuffix;
 import dev.surety.protocol.OpenObligation;
 import dev.surety.protocol.ProviderDefinition;
 import dev.surety.protocol.ReserveSend;
+import dev.surety.protocol.Rule;
 
 /** Applies the commands of the archive's barrier by the rules of {@link Reservations}. */
 public final class BarrierApplier {
@@ -89,6 +90,11 @@ public final class BarrierApplier {
       return CommandResult.STALE;
     }
     ArchiveState.Builder next = startEpoch(state, 1, nowMs);
+    if (!command.getNeedsLongLease()) {
+      next.clearLongLeaseIndex();
+    } else if (next.getLongLeaseIndex() == 0 && state.isApplying(Rule.LONG_UPLOAD_LEASES)) {
+      next.setLongLeaseIndex(state.getEntryIndex());
+    }
     for (LostSuffix.Builder suffix : next.getLostSuffixesBuilderList()) {
       // The proposer may have begun to measure before the newest recovery.
       suffix.setElapsedMs(
@@ -118,6 +124,7 @@ public final class BarrierApplier {
             .addLostSuffixes(
                 LostSuffix.newBuilder()
                     .setEpoch(state.getArchive().getEpoch())
+                    .setHadLongLease(state.getArchive().getLongLeaseIndex() > 0)
                     .setRecoveredAtMs(nowMs)));
   }
 

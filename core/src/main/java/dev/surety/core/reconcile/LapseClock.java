@@ -144,7 +144,11 @@ final class LapseClock {
   private long getLatestLeaseStartNs(Attempt attempt, long nowNs) {
     for (LostSuffix suffix : state.getArchive().getLostSuffixesList()) {
       if (attempt.hasLostEpoch() && attempt.getLostEpoch() == suffix.getEpoch()) {
-        return nowNs + ArchiveBarrier.UPLOAD_LEASE_NS - MILLISECONDS.toNanos(suffix.getElapsedMs());
+        long leaseNs =
+            suffix.getHadLongLease()
+                ? ArchiveBarrier.LONG_UPLOAD_LEASE_NS
+                : ArchiveBarrier.UPLOAD_LEASE_NS;
+        return nowNs + leaseNs - MILLISECONDS.toNanos(suffix.getElapsedMs());
       }
     }
     return nowNs;

@@ -23,7 +23,8 @@ final class ArchiveSession implements ArchiveWriter.Listener, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ArchiveSession.class);
 
   /** A longer upload leaves less of its lease than the 1.5 s with which a request starts. */
-  private static final long MAX_UPLOAD_NS = ArchiveBarrier.UPLOAD_LEASE_NS - 1_500_000_000L;
+  private static final long MAX_UPLOAD_NS =
+      ArchiveBarrier.LONG_UPLOAD_LEASE_NS - ArchiveBarrier.MIN_REMAINING_LEASE_NS;
 
   private static final long PROBE_INTERVAL_NS = 1_000_000_000L;
 

@@ -1,14 +1,14 @@
 package dev.surety.node.archive;
 
-import java.util.ArrayList;
-import dev.surety.protocol.ClusterMetadata;
 import dev.surety.archive.Archive;
 import dev.surety.archive.proto.History;
 import dev.surety.node.MetadataService;
 import dev.surety.protocol.AdvanceArchive;
 import dev.surety.protocol.ArchiveSettings;
+import dev.surety.protocol.ClusterMetadata;
 import dev.surety.protocol.MetadataCommand;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -8,6 +8,7 @@ import dev.surety.archive.proto.Cut;
 import dev.surety.archive.proto.History;
 import dev.surety.core.metadata.ArchiveRules;
 import dev.surety.node.MetadataService;
+import dev.surety.protocol.ArchiveSettings;
 import dev.surety.protocol.ClusterMetadata;
 import dev.surety.raft.DeliveredEntries;
 import dev.surety.raft.ReplicatedLog;

@@ -13,6 +13,7 @@ import dev.surety.protocol.DeltaBaseException;
 import dev.surety.protocol.Gossip;
 import dev.surety.protocol.Member;
 import dev.surety.protocol.NodeStatus;
+import dev.surety.protocol.RestoreSource;
 import dev.surety.raft.PeerNetwork;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -187,7 +188,8 @@ public final class Gossiper {
       needsWholeMetadata.set(true);
       return CompletableFuture.failedFuture(e);
     }
-    boolean hasOwnCluster = reply.hasMetadata() && isOwnCluster(peerId, metadata, reply.getStatus());
+    boolean hasOwnCluster =
+        reply.hasMetadata() && isOwnCluster(peerId, metadata, reply.getStatus());
     if (hasOwnCluster && RecoveryHistory.haveDiverged(copy.get(), metadata)) {
       divergedIds.add(peerId);
       copy.checkDivergedPeers(
@@ -283,7 +285,9 @@ public final class Gossiper {
     }
     // A node that has kept the option after its restore rejoins, but only a cluster that works.
     RestoreSource source = options.restoreSource();
-    return (source == null || (ArchiveRules.isSameRestore(source, metadata) && !peer.getMetadataLeaderId().isEmpty()))
+    return (source == null
+            || (ArchiveRules.isSameRestore(source, metadata)
+                && !peer.getMetadataLeaderId().isEmpty()))
         && metadata.getMembersList().stream()
             .anyMatch(
                 member ->

@@ -263,7 +263,7 @@ final class NodeProcess implements Clock {
             return;
           }
           if (call.kind() == CallKind.CALL_KIND_SEND || call.kind() == CallKind.CALL_KIND_PREPARE) {
-            cluster.archive.checkLease(this);
+            cluster.archive.checkLease(this, call.id().stream());
             cluster.checker.archive.recordRequest(call.obligation().getIdempotencyKey());
           }
           if (cluster.drawMachineReplacement()) {

@@ -7,6 +7,7 @@ import dev.surety.core.restore.RestorePolicy;
 import dev.surety.protocol.ArchiveConfiguration;
 import dev.surety.protocol.ClusterConfiguration;
 import dev.surety.protocol.CommandBatch;
+import dev.surety.protocol.StreamHash;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -73,9 +74,15 @@ final class SimulatedArchive {
   }
 
   /** Runs when a process has checked the lease of a send or a prepare call. */
-  void checkLease(NodeProcess process) {
+  void checkLease(NodeProcess process, String stream) {
+    int partition = StreamHash.getPartition(stream, Scenario.PARTITION_COUNT);
+    long leaseIndex = process.getPartition(partition).getState().getArchive().getLongLeaseIndex();
+    long leaseNs =
+        leaseIndex > 0 && leaseIndex <= endIndexes[partition]
+            ? ArchiveBarrier.LONG_UPLOAD_LEASE_NS
+            : ArchiveBarrier.UPLOAD_LEASE_NS;
     require(
-        !isRestoring || timeline.getNowNs() - fencedAtNs <= ArchiveBarrier.UPLOAD_LEASE_NS,
+        !isRestoring || timeline.getNowNs() - fencedAtNs <= leaseNs,
         "a fenced process sends",
         process.node.id);
   }

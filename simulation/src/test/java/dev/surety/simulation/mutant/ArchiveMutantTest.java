@@ -73,7 +73,7 @@ class ArchiveMutantTest extends MutantTest {
         new Mutant(
             "FENCED_PROCESS_KEEPS_SENDING",
             "core.leader.ArchiveBarrier",
-            "log.getUploadStartNs() + UPLOAD_LEASE_NS",
+            "log.getUploadStartNs() + getLeaseNs()",
             "Long.MAX_VALUE",
             Detector.simulateArchive("a fenced process sends")),
         new Mutant(

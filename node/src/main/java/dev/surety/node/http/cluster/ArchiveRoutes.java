@@ -1,9 +1,5 @@
 package dev.surety.node.http.cluster;
 
-import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
-import dev.surety.node.http.QueryParameters;
-import dev.surety.protocol.Rule;
 import dev.surety.archive.Archive;
 import dev.surety.archive.ArchiveException;
 import dev.surety.archive.proto.History;
@@ -16,6 +12,7 @@ import dev.surety.node.archive.ArchivedGroups;
 import dev.surety.node.http.ApiContext;
 import dev.surety.node.http.ApiException;
 import dev.surety.node.http.Exchange;
+import dev.surety.node.http.QueryParameters;
 import dev.surety.node.http.RequestFields;
 import dev.surety.node.http.Route;
 import dev.surety.node.http.Route.Access;
@@ -24,12 +21,15 @@ import dev.surety.protocol.ArchiveSettings;
 import dev.surety.protocol.ClusterMetadata;
 import dev.surety.protocol.ConfirmRestore;
 import dev.surety.protocol.MetadataCommand;
+import dev.surety.protocol.Rule;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Enables, shows, verifies and disables the archive, and confirms a restore from it. */
@@ -37,7 +37,8 @@ public final class ArchiveRoutes {
   private static final String PATH = "/v1/archive";
   private static final long MAX_RETENTION_SECONDS = Duration.ofDays(36_500).toSeconds();
   private static final long DISABLE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
-  private static final Executor AFTER_POLL_INTERVAL = CompletableFuture.delayedExecutor(20, TimeUnit.MILLISECONDS);
+  private static final Executor AFTER_POLL_INTERVAL =
+      CompletableFuture.delayedExecutor(20, TimeUnit.MILLISECONDS);
 
   private record Verified(Archive.Verification objects, ArchivedCluster cluster) {}
 
@@ -164,12 +165,18 @@ public final class ArchiveRoutes {
     if (!metadata.hasArchive()) {
       return CompletableFuture.completedFuture(metadata);
     }
-    if (isWithoutStore || !Rule.MARKED_DISABLES.holdsAt(metadata.getConfiguration().getFeatureVersion())) {
+    if (isWithoutStore
+        || !Rule.MARKED_DISABLES.holdsAt(metadata.getConfiguration().getFeatureVersion())) {
       return api.submitCommand(exchange, MetadataCommand.newBuilder().setDisableArchive(true));
     }
     MetadataCommand request =
-        MetadataCommand.newBuilder().setRequestArchiveDisable(true).setDeadlineMs(exchange.getDeadlineMs()).build();
-    return api.auditCompletion(exchange, api.backend().metadata().submitCommand(request).thenApply(ApiContext::requireMetadata))
+        MetadataCommand.newBuilder()
+            .setRequestArchiveDisable(true)
+            .setDeadlineMs(exchange.getDeadlineMs())
+            .build();
+    return api.auditCompletion(
+            exchange,
+            api.backend().metadata().submitCommand(request).thenApply(ApiContext::requireMetadata))
         .thenCompose(requested -> awaitDisable(requested, System.nanoTime() + DISABLE_TIMEOUT_NS));
   }
 
