@@ -68,6 +68,8 @@ with create_cluster() as cluster:
     cluster.append_event("project-1", "new-payout", "payout.requested")
     for _ in range(4):
         decide_withheld_work(cluster)
+        # The new payout has passed the others. Release 0.4.0 lacks the option, and ignores their order.
+        run_cli(cluster, "obligations", "resubmit", "--all", "--overtaken", may_fail=True)
         if wait_until(has_all_payouts, 5):
             break
     status = cluster.request_json("/v1/cluster")

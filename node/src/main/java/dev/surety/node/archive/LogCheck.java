@@ -1,7 +1,6 @@
 package dev.surety.node.archive;
 
 import dev.surety.archive.Archive;
-import dev.surety.protocol.ArchiveSettings;
 import dev.surety.archive.proto.Base;
 import dev.surety.archive.proto.Batch;
 import dev.surety.archive.proto.Cut;

@@ -1,8 +1,7 @@
 package dev.surety.node.cluster;
 
-import dev.surety.core.metadata.MetadataTables;
-import dev.surety.protocol.RestoreSource;
 import dev.surety.core.metadata.ArchiveRules;
+import dev.surety.core.metadata.MetadataTables;
 import dev.surety.core.metadata.RecoveryHistory;
 import dev.surety.core.metadata.RestoreRules;
 import dev.surety.core.time.ClusterClock;
