@@ -1,14 +1,21 @@
 package dev.surety.node.partition;
 
+import static java.util.stream.Collectors.toMap;
+
 import dev.surety.core.port.ProviderGateway;
+import dev.surety.protocol.ClusterMetadata;
+import dev.surety.protocol.Member;
 import dev.surety.protocol.Placement;
 import dev.surety.protocol.SpanSink;
 import io.vertx.core.Context;
 import io.vertx.core.Vertx;
 import io.vertx.core.internal.VertxInternal;
-import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -53,20 +60,40 @@ public record EventLoops(List<Loop> primary, List<Loop> standby, @Nullable SpanS
         loops.subList(0, primaryCount), loops.subList(primaryCount, loops.size()));
   }
 
-  /** Returns the loop of each of {@code partitions}. */
-  List<Loop> assignLoops(List<Placement> partitions, String nodeId) {
+  /**
+   * Returns the loop of each partition. The replicas that the loss of one node or zone can make
+   * leaders get different standby loops.
+   */
+  List<Loop> assignLoops(ClusterMetadata metadata, String nodeId) {
+    List<Placement> partitions = metadata.getPartitionsList();
+    Map<String, String> zones =
+        metadata.getMembersList().stream().collect(toMap(Member::getId, Member::getZone));
+    IntFunction<String> getLeaderId =
+        index -> partitions.get(index).getReplicaIdsList().stream().findFirst().orElse("");
+    Function<Integer, Integer> getRank =
+        index -> partitions.get(index).getReplicaIdsList().indexOf(nodeId);
+    List<Integer> indexes =
+        IntStream.range(0, partitions.size())
+            .boxed()
+            .sorted(
+                Comparator.comparing((Integer index) -> getRank.apply(index) < 0)
+                    .thenComparing(index -> zones.getOrDefault(getLeaderId.apply(index), ""))
+                    .thenComparing(getLeaderId::apply))
+            .toList();
     List<Loop> allLoops = Stream.concat(primary.stream(), standby.stream()).toList();
-    List<Loop> assigned = new ArrayList<>();
+    Loop[] assigned = new Loop[partitions.size()];
     int leaderCount = 0;
     int followerCount = 0;
-    for (Placement placement : partitions) {
-      assigned.add(
-          switch (placement.getReplicaIdsList().indexOf(nodeId)) {
-            case -1 -> allLoops.get(assigned.size() % allLoops.size()); // It may move here.
-            case 0 -> primary.get(leaderCount++ % primary.size());
-            default -> standby.get(followerCount++ % standby.size());
-          });
+    for (int index : indexes) {
+      int rank = getRank.apply(index);
+      if (rank == 0) {
+        assigned[index] = primary.get(leaderCount++ % primary.size());
+      } else if (rank > 0 || leaderCount >= primary.size()) {
+        assigned[index] = standby.get(followerCount++ % standby.size());
+      } else {
+        assigned[index] = allLoops.get(index % allLoops.size()); // It may move here.
+      }
     }
-    return assigned;
+    return List.of(assigned);
   }
 }

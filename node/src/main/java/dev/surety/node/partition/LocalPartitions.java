@@ -208,8 +208,7 @@ public final class LocalPartitions implements LocalLeaders {
   }
 
   private List<PartitionRuntime> createAll(ClusterMetadata metadata, RequestRouter router) {
-    List<Loop> loops =
-        dependencies.loops().assignLoops(metadata.getPartitionsList(), dependencies.nodeId());
+    List<Loop> loops = dependencies.loops().assignLoops(metadata, dependencies.nodeId());
     return IntStream.range(0, loops.size())
         .mapToObj(index -> createRuntime(index, loops.get(index), router))
         .toList();

@@ -3,12 +3,13 @@ package dev.surety.node.partition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.surety.node.partition.EventLoops.Loop;
-import dev.surety.protocol.Placement;
+import dev.surety.protocol.ClusterMetadata;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
 import io.vertx.core.internal.ContextInternal;
 import io.vertx.core.internal.VertxInternal;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -18,8 +19,23 @@ class EventLoopsTest {
 
   @Test
   void noOtherReplicaSharesALoopWithAPreferredLeader() {
-    assertThat(listLoopIndexes("a")).containsExactly(0, 2, 3, 1, 2, 3);
-    assertThat(listLoopIndexes("c")).containsExactly(2, 3, 0, 2, 3, 1);
+    assertThat(listLoopIndexes("a")).containsExactly(0, 2, 2, 1, 3, 3);
+    assertThat(listLoopIndexes("c")).containsExactly(2, 2, 0, 3, 3, 1);
+  }
+
+  @Test
+  void replicasWhoseLeadersShareAZoneGetDifferentLoops() {
+    ClusterMetadata.Builder metadata = createMetadata("abc", "bac", "cab", "dab", "eab", "abd");
+    Map.of("a", "1", "b", "2", "c", "3", "d", "2", "e", "3")
+        .forEach((id, zone) -> metadata.addMembersBuilder().setId(id).setZone(zone));
+
+    assertThat(listLoopIndexes(metadata, "a")).containsExactly(0, 2, 2, 3, 3, 1);
+  }
+
+  @Test
+  void replicaThatMovesInSharesNoLoopWithAPreferredLeader() {
+    assertThat(listLoopIndexes(createMetadata("bcd", "cdb", "abc", "acb"), "a"))
+        .containsExactly(2, 3, 0, 1);
   }
 
   @Test
@@ -51,12 +67,20 @@ class EventLoopsTest {
   }
 
   private List<Integer> listLoopIndexes(String nodeId) {
-    List<Placement> partitions =
-        Stream.of("abc", "bca", "cab", "acb", "bac", "cba")
-            .map(ids -> Placement.newBuilder().addAllReplicaIds(List.of(ids.split(""))).build())
-            .toList();
+    return listLoopIndexes(createMetadata("abc", "bca", "cab", "acb", "bac", "cba"), nodeId);
+  }
+
+  private List<Integer> listLoopIndexes(ClusterMetadata.Builder metadata, String nodeId) {
     return new EventLoops(loops.subList(0, 2), loops.subList(2, 4))
-        .assignLoops(partitions, nodeId).stream().map(loops::indexOf).toList();
+        .assignLoops(metadata.build(), nodeId).stream().map(loops::indexOf).toList();
+  }
+
+  private static ClusterMetadata.Builder createMetadata(String... replicaIds) {
+    ClusterMetadata.Builder metadata = ClusterMetadata.newBuilder();
+    for (String ids : replicaIds) {
+      metadata.addPartitionsBuilder().addAllReplicaIds(List.of(ids.split("")));
+    }
+    return metadata;
   }
 
   private Loop createLoop(int index) {
