@@ -7,6 +7,7 @@ import io.netty.channel.Channel;
 import io.netty.util.concurrent.Future;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,6 +54,7 @@ final class ConnectionPool {
   private final ArrayDeque<PooledConnection> idleConnections = new ArrayDeque<>();
   private final ConnectionWaiters waiters = new ConnectionWaiters();
   private final StreamShares shares = new StreamShares();
+  private final Predicate<String> hasShare = this::hasShare;
   private final BudgetReservation descriptors = new BudgetReservation("connection_pool");
   private int busyCount;
   private long releaseCount;
@@ -198,7 +200,7 @@ final class ConnectionPool {
   }
 
   private @Nullable Waiter findNextWaiter() {
-    return waiters.size() == 0 ? null : waiters.findNext(this::hasShare);
+    return waiters.size() == 0 ? null : waiters.findNext(hasShare);
   }
 
   private boolean hasShare(String stream) {

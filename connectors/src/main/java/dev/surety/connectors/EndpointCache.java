@@ -24,10 +24,10 @@ final class EndpointCache {
   private record SecretsKey(long fingerprint, String url, Map<String, String> references) {}
 
   private final ConnectorRegistry registry;
-  private final IdentityHashMap<ProviderDefinition, Map<String, Endpoint>> endpointsByAccount =
+  private final IdentityHashMap<ProviderDefinition, Map<Object, Endpoint>> endpointsByAccount =
       new IdentityHashMap<>();
 
-  private final IdentityHashMap<ProviderDefinition, IdentityHashMap<TokenCache.Token, Endpoint>>
+  private final IdentityHashMap<ProviderDefinition, Map<Object, Endpoint>>
       endpointsByToken = new IdentityHashMap<>();
 
   /** In the order of their last use. */
@@ -49,14 +49,16 @@ final class EndpointCache {
       String account,
       TokenCache.@Nullable Token token,
       long fingerprint) {
-    Endpoint current =
+    Map<Object, Endpoint> endpoints =
         token == null
-            ? endpointsByAccount
-                .computeIfAbsent(provider, key -> new HashMap<>())
-                .computeIfAbsent(account, key -> resolveEndpoint(provider, account, null, Map.of()))
-            : endpointsByToken
-                .computeIfAbsent(provider, key -> new IdentityHashMap<>())
-                .computeIfAbsent(token, key -> resolveEndpoint(provider, account, token, Map.of()));
+            ? endpointsByAccount.computeIfAbsent(provider, unused -> new HashMap<>())
+            : endpointsByToken.computeIfAbsent(provider, unused -> new IdentityHashMap<>());
+    Object key = token == null ? account : token;
+    Endpoint current = endpoints.get(key);
+    if (current == null) {
+      current = resolveEndpoint(provider, account, token, Map.of());
+      endpoints.put(key, current);
+    }
     if (fingerprint == 0 || fingerprint == current.credentialFingerprint()) {
       return current;
     }

@@ -92,12 +92,14 @@ final class EvidenceMessages {
     if (message.getKind() == EvidenceKind.EVIDENCE_KIND_APPLIED) {
       setResult(message, evidence, response, body, redactor);
     }
-    evidence.providerTimeMs().ifPresent(message::setProviderTimeMs);
-    evidence
-        .retryAfter()
-        .or(() -> parseRetryAfter(response, nowMs))
-        .ifPresent(
-            delay -> message.setRetryAfterMs(Math.clamp(delay.toMillis(), 0, MAX_RETRY_AFTER_MS)));
+    if (evidence.providerTimeMs().isPresent()) {
+      message.setProviderTimeMs(evidence.providerTimeMs().getAsLong());
+    }
+    Optional<Duration> delay =
+        evidence.retryAfter().isPresent() ? evidence.retryAfter() : parseRetryAfter(response, nowMs);
+    if (delay.isPresent()) {
+      message.setRetryAfterMs(Math.clamp(delay.get().toMillis(), 0, MAX_RETRY_AFTER_MS));
+    }
     return message.build();
   }
 

@@ -36,6 +36,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -306,7 +307,9 @@ public final class HttpProviderGateway implements ProviderGateway {
         providerCall.handle(),
         providerCall.pageCursor(),
         providerCall.notAfterMs(),
-        providerCall.sendAges().map(ages -> convertAges(ages, providerCall.provider())),
+        providerCall.sendAges().isEmpty()
+            ? Optional.empty()
+            : Optional.of(convertAges(providerCall.sendAges().get(), providerCall.provider())),
         contract,
         settings,
         request.getOperation());

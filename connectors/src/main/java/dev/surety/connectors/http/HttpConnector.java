@@ -105,7 +105,9 @@ public final class HttpConnector implements Connector {
         ProviderRequest.post("")
             .setHeader("Idempotency-Key", '"' + call.idempotencyKey() + '"')
             .setBody("application/json", body.toString());
-    call.notAfterMs().ifPresent(time -> request.setHeader("Surety-Not-After", Long.toString(time)));
+    if (call.notAfterMs().isPresent()) {
+      request.setHeader("Surety-Not-After", Long.toString(call.notAfterMs().getAsLong()));
+    }
     return new Exchange(
         addCredentials(call, request, call.idempotencyKey()),
         response -> HttpReplies.applyNeverQueues(call, readSendResponse(call, rule, response)));
@@ -142,7 +144,9 @@ public final class HttpConnector implements Connector {
 
   /** A receiver may drop every request whose webhook-id it has seen, whatever the route. */
   private static String createMessageId(Call call, String callName) {
-    return call.idempotencyKey() + '_' + callName + '_' + UUID.randomUUID();
+    boolean isSigned =
+        call.settings().containsKey(SIGNING_SECRET) || call.settings().containsKey(PREVIOUS_SECRET);
+    return isSigned ? call.idempotencyKey() + '_' + callName + '_' + UUID.randomUUID() : "";
   }
 
   private static ProviderRequest addCredentials(

@@ -269,9 +269,9 @@ public final class EffectRules {
     }
     AttemptHistory history = obligation.getHistory();
     List<Evidence> replies = history.getEvidenceList();
-    return (obligation.getAcceptanceUnconfirmed() || listsUnconfirmedAcceptance(obligation))
-        && !replies.isEmpty()
+    return !replies.isEmpty()
         && replies.getLast().getKind() == EvidenceKind.EVIDENCE_KIND_ABSENT
+        && (obligation.getAcceptanceUnconfirmed() || listsUnconfirmedAcceptance(obligation))
         && now.earliestMs() - history.getAttemptsList().getLast().getStartedAtMs()
             >= contract.getLookupLagMs();
   }

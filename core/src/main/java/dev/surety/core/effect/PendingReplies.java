@@ -22,10 +22,10 @@ public final class PendingReplies {
 
   /** Whether the last pending reply is less than {@code doubtTimeoutMs} old. */
   public static boolean mayStillRun(OpenObligation obligation, long doubtTimeoutMs, long nowMs) {
-    return findLastIndex(obligation).stream()
-        .anyMatch(
-            index ->
-                nowMs - obligation.getHistory().getEvidence(index).getTimeMs() < doubtTimeoutMs);
+    OptionalInt index = findLastIndex(obligation);
+    return index.isPresent()
+        && nowMs - obligation.getHistory().getEvidence(index.getAsInt()).getTimeMs()
+            < doubtTimeoutMs;
   }
 
   /**
