@@ -101,7 +101,9 @@ final class CallTracker {
     long[] startsNs = history.streamStartsNs;
     if (index >= 0 && startsNs[index] == startNs) {
       history.streams.remove(index);
-      System.arraycopy(startsNs, index + 1, startsNs, index, history.streams.size() - index);
+      for (; index < history.streams.size(); index++) {
+        startsNs[index] = startsNs[index + 1];
+      }
       history.suspectCount--;
       failingAccounts.remove(key);
     }
