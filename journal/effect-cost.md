@@ -5,11 +5,11 @@ So a small change is judged by its share of the nodes' samples in async-profiler
 
 ## Why commits missed their permits
 Three fifths of a storm's effects [came in its last quarter](storm-changes.md#what-stands-between-this-and-1-s), and the earlier guess was that 1,024 permits are too few while commits are slow.
-[Counters](experiments/effect-cost/add_counters.py) showed another cause. One node of the three, in the 150 ms in which it committed the most:
+[Counters](experiments/effect-cost/add_counters.py) showed another cause. Except for the first row, these are single nodes at the height of the storm:
 
 | | Before | After |
 |---|---|---|
-| Commits without a permit, in the whole storm | 60% | Under 0.1% |
+| Commits without a permit, in the whole storm | 60% | Under 0.5% |
 | Permits held, of the limit | 3,529 of 3,529 | 2,117 of 4,096 |
 | Of those, calls that waited for a connection | 2,692 | Under 400 |
 | Wait for a connection, ms | 164 to 350 | 5 to 55 |
@@ -27,7 +27,7 @@ The reply also waited in the partition's queue, behind the results of workers. O
 | More connections | A handshake costs as much as ten calls, and the loop would need about three times as many |
 | Pipelining | A reset would put every request behind the first in doubt |
 
-**A wrong guess:** I expected fewer handshakes, and got 750 instead of 450. Their backoff measured one turn of the loop, which was now often a short one. It now measures eight.
+**A wrong guess:** I expected fewer handshakes, and got 750 instead of 450. Their backoff measured one turn of the loop, which was now often a short one. It now measures eight, and a later storm had 340.
 
 ## Each change
 
@@ -44,5 +44,34 @@ The reply also waited in the partition's queue, behind the results of workers. O
 
 The shares are of one profile before and one after the first seven rows, so the rows of the reconciler include each other's effects.
 In one pair of runs, with the patterns fixed in both, those changes took the p99 from 2,634 to 2,340 ms, the median from 2,251 to 1,691, and the nodes from 19.7 to 18.0 CPU seconds.
+
+Later, and each under 0.3% before: a request's path is checked without a stream or a pattern, an unsigned lookup draws no random id, and a call allocates about ten lambdas less. They were not measured again.
+
+## Lost
+[A queue of their own for the results of workers](experiments/effect-cost/worker-queue.patch), with half of each burst, was to let log entries pass them and so shorten commits. One run each:
+
+| | One queue | Two queues |
+|---|---|---|
+| From the permit until its attempt was committed, ms | 18 to 119 | 18 to 191 |
+| Wait for a connection, ms | Up to 57 | Up to 247 |
+| p99, ms | 2,384 | 2,736, while the workers also used a quarter more CPU time |
+
+Commits did not become shorter, and bursts of twice the length left the connections half the turns.
+
+## What is left
+Shares of the nodes after the first seven changes:
+
+| Step | Share | What stands in the way |
+|---|---|---|
+| Writing replies and requests, and reading sockets, in the kernel | 6% | One write and one read for each HTTP/1.1 exchange. On the loopback, a write includes the receiver's TCP code |
+| TLS records, including those of workers | 3% | |
+| Decoding, routing, parsing and answering an append | 5% | No part has 1%. Most appends also precede the new workers' start, while two cores are idle |
+| Applying an attempt and its evidence | 4% | Settling writes two records and a head. The obligation's record is parsed for the call and again for the outcome, 0.7% together |
+| Permits | 1.5%, and 0.9% on their own thread | Three steps under the node's lock |
+| Building a request, and reading its reply | 2% | |
+
+With `--archive`, every attempt follows an upload, so its lane is reconciled once and reserved by a further command. That is about 3%.
+
+Not built: an attempt as a field of its commit, which would save a command and two changes of an index, about 1%, but needs a new rule in every reader of the log.
 
 The new schedule made the simulation find [an unknown outcome that a repeat could have resolved](bugs/late-rejection-ends-repeats.md).

@@ -27,8 +27,8 @@ final class EndpointCache {
   private final IdentityHashMap<ProviderDefinition, Map<Object, Endpoint>> endpointsByAccount =
       new IdentityHashMap<>();
 
-  private final IdentityHashMap<ProviderDefinition, Map<Object, Endpoint>>
-      endpointsByToken = new IdentityHashMap<>();
+  private final IdentityHashMap<ProviderDefinition, Map<Object, Endpoint>> endpointsByToken =
+      new IdentityHashMap<>();
 
   /** In the order of their last use. */
   private final LinkedHashMap<SecretsKey, Map<String, String>> secretsByFingerprint =

@@ -96,7 +96,9 @@ final class EvidenceMessages {
       message.setProviderTimeMs(evidence.providerTimeMs().getAsLong());
     }
     Optional<Duration> delay =
-        evidence.retryAfter().isPresent() ? evidence.retryAfter() : parseRetryAfter(response, nowMs);
+        evidence.retryAfter().isPresent()
+            ? evidence.retryAfter()
+            : parseRetryAfter(response, nowMs);
     if (delay.isPresent()) {
       message.setRetryAfterMs(Math.clamp(delay.get().toMillis(), 0, MAX_RETRY_AFTER_MS));
     }
