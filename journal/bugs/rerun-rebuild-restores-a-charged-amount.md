@@ -15,7 +15,7 @@ Found by the simulation, in seeds 1024000066 and 1024000093, and again by the re
 | Count every output since the start of the stream | Nearly every stream would need the override, so operators would pass it for those with a wrong charge too |
 | Exempt a processor that has stored no state | The new code can introduce the pending amount |
 
-**Test.** `RerunStateTest.chargesAFeeOnceAfterARerun`, which failed before, and three more there. The invoicing workload of the seeds from 1024000000 is strict again: its versions take a carried amount at different events. 600 of those seeds had no violation, and recorded 173 obligations in reruns. The workload whose versions agree has moved to the seeds from 1024500000, where the operator passes the override.
+**Test.** `RerunStateTest.chargesAFeeOnceAfterARerun`, which failed before, and three more there. The invoicing workload of the seeds from 1024000000 is strict again: its versions take a carried amount at different events. 600 of those seeds had no violation, and recorded 173 obligations in reruns. 1,500 more showed [another bug](../later-outputs.md#what-the-rule-alone-missed) once. The workload whose versions agree has moved to the seeds from 1024500000, where the operator passes the override.
 
 **Cost.** An undo needs `--override earlier_output` for the streams in which a wrong charge was already sent, also for a processor without state. `BadDeployIT`, `BadDeployTest`, one case of `MixedCodeTest` and the audits `ledger` and `lifecycle` pass it now. The page token has one more field.
 

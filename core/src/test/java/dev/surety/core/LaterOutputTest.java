@@ -24,6 +24,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A rerun is refused unless no later output can include the event's work. */
 class LaterOutputTest extends OperatorTestBase {
@@ -169,6 +170,35 @@ class LaterOutputTest extends OperatorTestBase {
     fixture.grantPermits();
 
     assertThat(listCalledTargets()).containsExactly("charge");
+  }
+
+  /** The fixed code charges at the first event. The receiver retries the second one's charge. */
+  @Test
+  @ExpectedToFail(
+      value = "A receiver can act on an outcome between two commits of a rerun",
+      withExceptions = AssertionError.class)
+  void laterDeclineIsNotRetriedByAnotherProcessorDuringTheRerun() {
+    addReceiver();
+    fixture.configure(next -> next.addPausedProcessorIds("receiver"));
+    processWithoutOutput("order1");
+    fixture.provider = call -> EvidenceKind.EVIDENCE_KIND_DECLINED;
+    processEvents("order2");
+    fixture.provider = call -> EvidenceKind.EVIDENCE_KIND_APPLIED;
+    code =
+        (event, output) -> {
+          if (event.getId().equals("order1")
+              || event.getData().toStringUtf8().contains("declined")) {
+            output.addObligations(createObligation("charge"));
+          }
+        };
+    runAction(BULK_ACTION_RERUN);
+    failsEvent = event -> event.getId().equals("order2");
+    answerDelivery();
+
+    fixture.configure(ClusterConfiguration.Builder::clearPausedProcessorIds);
+    runWorker();
+
+    assertThat(listCalledTargets()).containsExactly("order2", "charge");
   }
 
   @Test
