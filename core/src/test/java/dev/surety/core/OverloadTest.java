@@ -22,7 +22,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** More appends than a partition commits, in virtual time. An entry takes 100 ms to commit. */
 class OverloadTest {
@@ -126,9 +125,9 @@ class OverloadTest {
   @Test
   void keepsTheQueueShortOnceTheBacklogOfADeployHasDrained() {
     replaceWorker();
-    offerAppends(300, 400, () -> {});
+    offerAppends(200, 800, () -> {});
     replies.clear();
-    offerAppends(50, 400, () -> {});
+    offerAppends(50, 800, () -> {});
 
     assertThat(replies).anyMatch(Reply::refused).allMatch(reply -> reply.latencyMs() <= 1500);
   }
@@ -145,13 +144,13 @@ class OverloadTest {
   @Test
   void asksProducersToWaitLongerTheMoreItRefuses() {
     fixture.processor = event -> List.of();
-    offerAppends(50, 300, () -> {});
+    offerAppends(50, 600, () -> {});
     assertThat(replies)
         .filteredOn(Reply::refused)
         .isNotEmpty()
         .allMatch(reply -> reply.retryAfterMs() == 1000);
 
-    offerAppends(100, 1200, () -> {});
+    offerAppends(100, 2400, () -> {});
     assertThat(replies.stream().filter(Reply::refused).toList().getLast().retryAfterMs())
         .isEqualTo(5000);
   }
@@ -185,9 +184,6 @@ class OverloadTest {
 
   /** Each round of the log takes 2 s, and the commits of the backlog need several. */
   @Test
-  @ExpectedToFail(
-      value = "Appends wait behind the commits, and for at most 5 s",
-      withExceptions = AssertionError.class)
   void refusesNoAppendOfADeployWhoseCommitsDelayTheLog() {
     fixture.partition.removeWorker(fixture);
     for (int index = 0; index < 30_000; index++) {
@@ -202,7 +198,25 @@ class OverloadTest {
       fixture.applyStalledCommits();
     }
 
-    assertThat(replies).noneMatch(Reply::refused);
+    assertThat(replies).hasSizeGreaterThanOrEqualTo(9).noneMatch(Reply::refused);
+  }
+
+  /** The base window would admit 2,400 and 800 appends a second. */
+  @ParameterizedTest
+  @ValueSource(ints = {100, 300})
+  void admitsTheSameRateWhateverACommitTakes(int commitMs) {
+    fixture.processor = event -> List.of();
+    fixture.commitsStalled = true;
+    for (int timeMs = 0; timeMs < 12_000; timeMs += commitMs) {
+      for (int index = 0; index < 3 * commitMs; index++) {
+        submitAppend("s" + random.nextInt(20_000));
+      }
+      fixture.advanceTime(Duration.ofMillis(commitMs));
+      fixture.applyStalledCommits();
+    }
+
+    assertThat(replies).hasSize(eventCount).noneMatch(Reply::refused);
+    assertThat(replies.getLast().latencyMs()).isEqualTo(commitMs);
   }
 
   /** Three entries are in flight, and the appends of the next 2 s are in the log's queue. */
@@ -248,11 +262,11 @@ class OverloadTest {
     offerAppends(100, 1000, () -> {});
 
     assertThat(replies).allMatch(reply -> reply.latencyMs() <= 1500);
-    assertThat(replies.stream().filter(reply -> !reply.refused())).hasSizeBetween(20_000, 30_000);
+    assertThat(replies.stream().filter(reply -> !reply.refused())).hasSizeBetween(45_000, 55_000);
     fixture.resumeCommits();
     assertThat(fixture.entries)
         .allMatch(
-            entry -> entry.getCommandsList().stream().filter(Command::hasAppend).count() <= 256);
+            entry -> entry.getCommandsList().stream().filter(Command::hasAppend).count() <= 512);
   }
 
   @Test
@@ -269,9 +283,6 @@ class OverloadTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Each change of workers makes the whole backlog that of a deploy",
-      withExceptions = AssertionError.class)
   void stopsTheGrowthOfTheBacklogWhileWorkersKeepChanging() {
     assertThat(measureBacklogGrowth(this::replaceWorker)).isLessThan(10_000);
   }

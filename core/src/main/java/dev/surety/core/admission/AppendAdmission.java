@@ -13,11 +13,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides when each append of a partition enters the log, and which ones are refused. */
 public final class AppendAdmission {
-  /** What an append and each of its events cost beyond their size, for keys and later steps. */
-  private static final int APPEND_COST_BYTES = 8 << 10;
-
+  /** What each event of an append costs beyond its size, for keys and later steps. */
   private static final int EVENT_COST_BYTES = 128;
-  private static final int MIN_LARGE_COST_BYTES = APPEND_COST_BYTES + (32 << 10);
+
+  private static final int MIN_LARGE_COST_BYTES = AppendQueue.APPEND_COST_BYTES + (32 << 10);
   private static final long CONTENTION_RETENTION_NS = TimeUnit.SECONDS.toNanos(2);
 
   private final LeaderContext context;
@@ -47,11 +46,11 @@ public final class AppendAdmission {
       Command.Builder command, Consumer<CommandResult> onResult, Consumer<RequestError> onRefusal) {
     AppendRequest request = command.getAppend();
     long costBytes =
-        APPEND_COST_BYTES
+        AppendQueue.APPEND_COST_BYTES
             + request.getSerializedSize()
             + (long) EVENT_COST_BYTES * request.getEventsCount();
     long nowNs = context.getMonotonicNs();
-    window.updateSize(nowNs);
+    window.updateSize(nowNs, context.batcher().getCommitNs());
     var append = new AppendQueue.Append(command, costBytes, nowNs, onResult, onRefusal);
     if (costBytes >= MIN_LARGE_COST_BYTES) {
       lastLargeStream = command.getStream();

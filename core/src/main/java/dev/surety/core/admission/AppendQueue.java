@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * when the queue is full, the one with the most waiting is refused.
  */
 final class AppendQueue {
+  /** What an append costs beyond its events, for keys and later steps. */
+  static final int APPEND_COST_BYTES = 8 << 10;
+
   private static final int QUANTUM_BYTES = 16 << 10;
   private static final int MAX_WAITING_BYTES = 32 << 20;
   private static final int MAX_WAITING_COUNT = 32_768;
@@ -71,6 +74,11 @@ final class AppendQueue {
       this.onRefusal = onRefusal;
     }
 
+    /** The part of the cost that follows the size, for which the window never grows. */
+    long getContentCostBytes() {
+      return costBytes - APPEND_COST_BYTES;
+    }
+
     int getSize() {
       return command.getAppend().getSerializedSize();
     }
@@ -86,6 +94,7 @@ final class AppendQueue {
   private final DrainRate drainRate = new DrainRate();
   private long waitingBytes;
   private long submittedCostBytes;
+  private long submittedContentBytes;
   private boolean isExpiryScheduled;
   private WakeQueue.@Nullable Wake pauseEnd;
 
@@ -101,7 +110,7 @@ final class AppendQueue {
   }
 
   void submitAppend(Append append) {
-    if (context.batcher().getQueueDelayNs() >= MAX_WAIT_NS) {
+    if (getLogDelayNs() >= MAX_WAIT_NS) {
       refuseExcess(append);
       return;
     }
@@ -129,13 +138,22 @@ final class AppendQueue {
   }
 
   private boolean isLogDelayed() {
-    return context.batcher().getQueueDelayNs() >= MAX_LOG_DELAY_NS;
+    return getLogDelayNs() >= MAX_LOG_DELAY_NS;
+  }
+
+  /** Appends pass a backlog of commits, but only a deploy's is no reason to hold them back. */
+  private long getLogDelayNs() {
+    long delayNs = context.batcher().getQueueDelayNs();
+    return delayNs >= MAX_LOG_DELAY_NS && lag.hasDeployedWithin(delayNs)
+        ? context.batcher().getAppendDelayNs()
+        : delayNs;
   }
 
   private boolean hasCapacity() {
     return pauseEnd == null
         && !isLogDelayed()
         && submittedCostBytes < window.getCostBytes()
+        && submittedContentBytes < AdmissionWindow.MAX_COST_BYTES
         && (submittedCostBytes < YIELDING_WINDOW_BYTES || !yields.getAsBoolean());
   }
 
@@ -147,7 +165,7 @@ final class AppendQueue {
   }
 
   private long getTargetWaitNs() {
-    return lag.isDeploying() ? MAX_WAIT_NS : TARGET_WAIT_NS;
+    return lag.hasDeployedWithin(0) ? MAX_WAIT_NS : TARGET_WAIT_NS;
   }
 
   /** Makes room for {@code append}. Returns false if no heavier stream has enough. */
@@ -212,6 +230,7 @@ final class AppendQueue {
 
   private void submitToLog(Append append, long startNs) {
     submittedCostBytes += append.costBytes;
+    submittedContentBytes += append.getContentCostBytes();
     boolean pauses = yields.getAsBoolean();
     context
         .batcher()
@@ -220,7 +239,8 @@ final class AppendQueue {
             result -> {
               long nowNs = context.getMonotonicNs();
               submittedCostBytes -= append.costBytes;
-              lag.recordAppend(nowNs - startNs);
+              submittedContentBytes -= append.getContentCostBytes();
+              window.recordAppend(append.costBytes, nowNs - startNs);
               if (pauses && !waiting.isEmpty()) {
                 double windowShare = Math.min(1, (double) append.costBytes / YIELDING_WINDOW_BYTES);
                 extendPause((long) (PAUSE_FACTOR * windowShare * (nowNs - startNs)), nowNs);

@@ -56,15 +56,24 @@ final class ProcessingLag {
   /** The events until this long after a worker has connected or left belong to the deploy. */
   private static final long DEPLOY_MS = 10_000;
 
+  /** A lag that has lasted this long is overload, which a later change of workers does not excuse. */
+  private static final long OVERLOAD_NS = TimeUnit.SECONDS.toNanos(20);
+
   /**
    * @param lateness the longest lag that counts, in multiples of the time that is late, from 1 to 8
    * @param fanOut the obligations that were recorded for each append, and at least 1
+   * @param outcomeCount those of the interval
    */
-  record Measurement(double lateness, double fanOut) {}
+  record Measurement(double lateness, double fanOut, long outcomeCount) {}
 
   private final LeaderContext context;
   private long lateMs = MIN_LATE_MS;
+  private long workerChangeMs;
   private long deployEndMs;
+
+  // The latest period in which attempts were late, with no gap of CATCH_UP_GAP_NS.
+  private long latePeriodStartNs;
+  private long latePeriodEndNs = Long.MIN_VALUE;
 
   /** A deploy lasts until then, because its events were still getting their outcomes. */
   private long catchUpEndNs = Long.MIN_VALUE;
@@ -83,35 +92,39 @@ final class ProcessingLag {
   private long appendCount;
   private long outcomeCount;
   private long deployOutcomeCount;
+  private long lateDeployOutcomeCount;
   private long initialOpenCount;
-  private long minCommitNs = Long.MAX_VALUE;
 
   ProcessingLag(LeaderContext context) {
     this.context = context;
   }
 
   void recordWorkerChange(long timeMs) {
-    deployEndMs = timeMs + DEPLOY_MS;
+    workerChangeMs = timeMs;
+    long nowNs = context.getMonotonicNs();
+    if (nowNs >= latePeriodEndNs || nowNs - latePeriodStartNs < OVERLOAD_NS) {
+      deployEndMs = timeMs + DEPLOY_MS;
+    }
   }
 
-  boolean isDeploying() {
-    long remainingMs = deployEndMs - context.getWallMs();
-    return (remainingMs > 0 && remainingMs <= DEPLOY_MS) // The clock can step back.
-        || context.getMonotonicNs() < catchUpEndNs;
+  /** Whether a deploy was under way at any time in the last {@code durationNs}. */
+  boolean hasDeployedWithin(long durationNs) {
+    long elapsedMs = context.getWallMs() - workerChangeMs;
+    return (elapsedMs >= 0 // The clock can step back.
+            && elapsedMs < DEPLOY_MS + TimeUnit.NANOSECONDS.toMillis(durationNs))
+        || context.getMonotonicNs() - durationNs < catchUpEndNs;
   }
 
-  /** The shortest commit measures a round of the log. Longer ones include stalls and queues. */
-  void recordAppend(long commitNs) {
+  void recordAppend() {
     appendCount++;
-    minCommitNs = Math.min(minCommitNs, commitNs);
   }
 
   void recordOutcome(String stream, OpenObligation obligation) {
     outcomeCount++;
     long dueAtMs = Math.max(obligation.getSourceTimeMs(), obligation.getNotBeforeMs());
-    if (dueAtMs < deployEndMs) {
+    boolean isDeployOutcome = dueAtMs < deployEndMs;
+    if (isDeployOutcome) {
       deployOutcomeCount++;
-      return;
     }
     if (appendCount == 0
         || obligation.getHistory().getAttemptCount() != 1
@@ -122,9 +135,13 @@ final class ProcessingLag {
         obligation.getHistory().getAttempts(0).getStartedAtMs()
             - dueAtMs
             - context.barrier().getUsualWaitMs();
-    if (lagMs > lateMs
-        && lateStreams.size() < appendCount + MIN_LATE_STREAM_COUNT
-        && !hasDeclaredLimit(context.state().getCurrentProvider(obligation.getProvider()))
+    if (lagMs <= lateMs
+        || hasDeclaredLimit(context.state().getCurrentProvider(obligation.getProvider()))) {
+      return;
+    }
+    if (isDeployOutcome) {
+      lateDeployOutcomeCount++;
+    } else if (lateStreams.size() < appendCount + MIN_LATE_STREAM_COUNT
         && lateStreams.add(stream)) {
       streamCountsByLag[(int) Math.min(BUCKETS_PER_LATE_TIME * lagMs / lateMs, MAX_BUCKET_INDEX)]++;
     }
@@ -137,24 +154,34 @@ final class ProcessingLag {
             .sum();
     double lateness = computeLateness();
     updateTolerance(lateness, openCount);
+    if (lateness > 1 || 2 * lateDeployOutcomeCount > outcomeCount) {
+      extendLatePeriod();
+    }
     recentAppendCount = FAN_OUT_DECAY * recentAppendCount + appendCount;
     recentObligationCount =
         FAN_OUT_DECAY * recentObligationCount + (outcomeCount + openCount - initialOpenCount);
     var measurement =
         new Measurement(
             openCount < toleratedOpenCount ? 1 : lateness,
-            Math.max(1, recentObligationCount / Math.max(1, recentAppendCount)));
-    if (appendCount > 0) {
-      lateMs = Math.max(MIN_LATE_MS, LATE_ROUND_COUNT * TimeUnit.NANOSECONDS.toMillis(minCommitNs));
-    }
+            Math.max(1, recentObligationCount / Math.max(1, recentAppendCount)), outcomeCount);
+    long commitMs = TimeUnit.NANOSECONDS.toMillis(context.batcher().getCommitNs());
+    lateMs = Math.max(MIN_LATE_MS, LATE_ROUND_COUNT * commitMs);
     lateStreams.clear();
     Arrays.fill(streamCountsByLag, 0);
     appendCount = 0;
     outcomeCount = 0;
     deployOutcomeCount = 0;
+    lateDeployOutcomeCount = 0;
     initialOpenCount = openCount;
-    minCommitNs = Long.MAX_VALUE;
     return measurement;
+  }
+
+  private void extendLatePeriod() {
+    long nowNs = context.getMonotonicNs();
+    if (nowNs >= latePeriodEndNs) {
+      latePeriodStartNs = nowNs;
+    }
+    latePeriodEndNs = nowNs + CATCH_UP_GAP_NS;
   }
 
   /** Overload adds at most a second of lag a second. A lag that appears at once is an outage's. */

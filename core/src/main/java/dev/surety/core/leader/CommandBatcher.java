@@ -22,7 +22,7 @@ import java.util.function.ToLongFunction;
 /**
  * Collects one leader's commands into few log entries, in the order of a {@link CommandQueue}. An
  * entry costs far more than a command, so under load only one entry is in flight and the next grows
- * meanwhile.
+ * meanwhile. A slow commit is overlapped by further entries, so that a command does not wait for two.
  */
 public final class CommandBatcher {
   private static final int MAX_BATCH_BYTES = 1 << 20;
@@ -34,6 +34,9 @@ public final class CommandBatcher {
 
   /** Larger entries mean a saturated node, where an extra entry would cost throughput. */
   private static final int MODERATE_LOAD_COMMAND_COUNT = 64;
+
+  /** Appends pass a backlog of other commands for up to an entry divided by this. */
+  private static final int APPEND_SHARE_DIVISOR = 2;
 
   private static final int OVERLOAD_BYTES = 32 << 20;
   private static final int OVERLOAD_COMMAND_COUNT = 32_768;
@@ -55,6 +58,7 @@ public final class CommandBatcher {
   private final List<Submission> laneCycles = new ArrayList<>();
 
   private final Deque<List<Submission>> inFlight = new ArrayDeque<>();
+  private final CommitTimer commitTimer = new CommitTimer(MAX_IN_FLIGHT_COUNT);
   private Predicate<String> isErased = stream -> false;
   private int featureVersion;
   private long queuedBytes;
@@ -156,6 +160,16 @@ public final class CommandBatcher {
     return queue.computeDelayNs(clock.getMonotonicNs());
   }
 
+  /** Returns how long the next append has waited for its entry. */
+  public long getAppendDelayNs() {
+    return queue.computeAppendDelayNs(clock.getMonotonicNs());
+  }
+
+  /** Returns the recent time from an entry's proposal to its results. */
+  public long getCommitNs() {
+    return commitTimer.getMeanNs();
+  }
+
   /** Whether a full entry is waiting, so that background work should hold back. */
   public boolean hasFullBatch() {
     return queuedCostBytes >= MAX_BATCH_BYTES || queue.size() >= MAX_BATCH_COMMAND_COUNT;
@@ -171,12 +185,16 @@ public final class CommandBatcher {
     if (!laneCycles.isEmpty()) {
       return inFlight.size() < MAX_IN_FLIGHT_COUNT ? nowNs : Long.MAX_VALUE;
     }
-    if (queue.isEmpty() || inFlight.size() >= getInFlightLimit()) {
+    if (queue.isEmpty() || inFlight.size() >= MAX_IN_FLIGHT_COUNT) {
       return Long.MAX_VALUE;
     }
+    long earliestNs =
+        inFlight.isEmpty() || overlapsEntries()
+            ? nowNs
+            : Math.max(nowNs, commitTimer.getOverlapNs());
     return expedited || hasFullBatch()
-        ? nowNs
-        : Math.max(nowNs, pacer.getProposalNs(queue.size(), nowNs));
+        ? earliestNs
+        : Math.max(earliestNs, pacer.getProposalNs(queue.size(), nowNs));
   }
 
   public void proposeBatches() {
@@ -201,7 +219,7 @@ public final class CommandBatcher {
 
   private List<Submission> takeQueuedCommands(long nowNs) {
     List<Submission> submissions = new ArrayList<>(Math.min(queue.size(), MAX_BATCH_COMMAND_COUNT));
-    long batchBytes = 0;
+    long batchBytes = hasFullBatch() ? takeAppends(submissions) : 0;
     while (queue.hasReadySubmission()
         && batchBytes < MAX_BATCH_BYTES
         && submissions.size() < MAX_BATCH_COMMAND_COUNT) {
@@ -213,6 +231,20 @@ public final class CommandBatcher {
     expedited &= !queue.isEmpty();
     meanCommandCount += (submissions.size() - meanCommandCount) / 8;
     return submissions;
+  }
+
+  /** Moves the appends that pass a backlog to {@code submissions}, and returns their cost. */
+  private long takeAppends(List<Submission> submissions) {
+    long costBytes = 0;
+    while (submissions.size() < MAX_BATCH_COMMAND_COUNT / APPEND_SHARE_DIVISOR) {
+      Submission append = queue.removeAppend(MAX_BATCH_BYTES / APPEND_SHARE_DIVISOR - costBytes);
+      if (append == null) {
+        break;
+      }
+      submissions.add(append);
+      costBytes += append.costBytes();
+    }
+    return costBytes;
   }
 
   private void proposeEntry(List<Submission> submissions, int laneLagMs) {
@@ -232,6 +264,7 @@ public final class CommandBatcher {
       queuedBytes -= submission.command().getSerializedSize();
     }
     inFlight.addLast(submissions);
+    commitTimer.recordProposal(clock.getMonotonicNs());
     log.propose(batch.setFeatureVersion(featureVersion).build(), submissions);
   }
 
@@ -242,6 +275,7 @@ public final class CommandBatcher {
       return;
     }
     List<Submission> submissions = inFlight.removeFirst();
+    commitTimer.recordCommit(clock.getMonotonicNs());
     for (Submission submission : submissions) {
       addBudgetedBytes(-submission.budgetedBytes());
     }
@@ -294,8 +328,9 @@ public final class CommandBatcher {
     }
   }
 
-  private int getInFlightLimit() {
+  /** Whether an entry may follow the ones in flight at once. */
+  private boolean overlapsEntries() {
     int maxCommandCount = expedited ? MODERATE_LOAD_COMMAND_COUNT : LIGHT_LOAD_COMMAND_COUNT;
-    return meanCommandCount <= maxCommandCount || hasFullBatch() ? MAX_IN_FLIGHT_COUNT : 1;
+    return meanCommandCount <= maxCommandCount || hasFullBatch();
   }
 }

@@ -19,9 +19,10 @@ import org.jspecify.annotations.Nullable;
  * only a window of them in that order, and its others join the end as entries are proposed. So one
  * stream's backlog delays another stream by one window.
  *
- * <p>A stream's commands keep their order, except that an append, which has had its turn in
- * admission, passes the ones beyond the window. No command passes one without a stream, or is
- * passed by it.
+ * <p>Appends, which have had their turn in admission, keep their order among themselves. They pass
+ * the commands beyond a window, and any others through {@link #removeAppend}, which equals an
+ * earlier arrival. The other commands of a stream keep their order, and none passes a
+ * command without a stream, or is passed by it.
  */
 final class CommandQueue {
   private static final int WINDOW_COMMAND_COUNT = 256;
@@ -30,7 +31,8 @@ final class CommandQueue {
   record Submission(
       Command command, long costBytes, long budgetedBytes, Consumer<CommandResult> onResult) {}
 
-  private record Ready(Submission submission, @Nullable StreamWindow window, long sinceNs) {}
+  private record Ready(
+      Submission submission, @Nullable StreamWindow window, long sinceNs, long sequence) {}
 
   private static final class StreamWindow {
     final String stream;
@@ -48,9 +50,11 @@ final class CommandQueue {
   }
 
   private final Deque<Ready> ready = new ArrayDeque<>();
+  private final Deque<Ready> appends = new ArrayDeque<>();
   private final Map<String, StreamWindow> windows = new HashMap<>();
   private final Set<StreamWindow> windowsWithExcess = new LinkedHashSet<>();
   private int size;
+  private long nextSequence;
 
   int size() {
     return size;
@@ -62,7 +66,12 @@ final class CommandQueue {
 
   /** Returns how long the next command has been ready, which excludes its own stream's backlog. */
   long computeDelayNs(long nowNs) {
-    return ready.isEmpty() ? 0 : nowNs - ready.getFirst().sinceNs();
+    return hasReadySubmission() ? nowNs - selectOldestQueue().getFirst().sinceNs() : 0;
+  }
+
+  /** Returns how long the oldest append has waited. */
+  long computeAppendDelayNs(long nowNs) {
+    return appends.isEmpty() ? 0 : nowNs - appends.getFirst().sinceNs();
   }
 
   void addSubmission(Submission submission, long nowNs) {
@@ -72,7 +81,8 @@ final class CommandQueue {
       promoteExcess(/* ignoresWindows= */ true, nowNs);
     }
     if (stream.isEmpty() || submission.command().hasAppend()) {
-      ready.addLast(new Ready(submission, null, nowNs));
+      (submission.command().hasAppend() ? appends : ready)
+          .addLast(new Ready(submission, null, nowNs, nextSequence++));
       return;
     }
     StreamWindow window = windows.computeIfAbsent(stream, StreamWindow::new);
@@ -85,11 +95,25 @@ final class CommandQueue {
   }
 
   boolean hasReadySubmission() {
-    return !ready.isEmpty();
+    return !ready.isEmpty() || !appends.isEmpty();
   }
 
   Submission removeReadySubmission() {
-    return releaseReady(ready.removeFirst());
+    return releaseReady(selectOldestQueue().removeFirst());
+  }
+
+  /** Removes the oldest append, unless it costs more than {@code maxCostBytes}. */
+  @Nullable Submission removeAppend(long maxCostBytes) {
+    return appends.isEmpty() || appends.getFirst().submission().costBytes() > maxCostBytes
+        ? null
+        : releaseReady(appends.removeFirst());
+  }
+
+  private Deque<Ready> selectOldestQueue() {
+    return appends.isEmpty()
+            || (!ready.isEmpty() && ready.getFirst().sequence() < appends.getFirst().sequence())
+        ? ready
+        : appends;
   }
 
   /**
@@ -97,7 +121,7 @@ final class CommandQueue {
    * would pass only other streams' commands, appends and commits. Otherwise returns null.
    */
   @Nullable List<Submission> removeLaneCycle() {
-    if (size < 2 || size > WINDOW_COMMAND_COUNT || size != ready.size()) {
+    if (ready.size() < 2 || size > WINDOW_COMMAND_COUNT || size != ready.size() + appends.size()) {
       return null;
     }
     Iterator<Ready> newestFirst = ready.descendingIterator();
@@ -111,8 +135,7 @@ final class CommandQueue {
     while (mayPass && newestFirst.hasNext()) {
       Command passed = newestFirst.next().submission().command();
       mayPass =
-          passed.hasAppend()
-              || passed.hasCommit()
+          passed.hasCommit()
               || !(passed.getStream().isEmpty() || passed.getStream().equals(stream));
     }
     if (!mayPass) {
@@ -163,6 +186,6 @@ final class CommandQueue {
   private void addReady(Submission submission, StreamWindow window, long nowNs) {
     window.readyCount++;
     window.readyCostBytes += submission.costBytes();
-    ready.addLast(new Ready(submission, window, nowNs));
+    ready.addLast(new Ready(submission, window, nowNs, nextSequence++));
   }
 }
