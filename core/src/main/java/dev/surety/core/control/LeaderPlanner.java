@@ -33,7 +33,7 @@ final class LeaderPlanner {
   private static final long RETRY_NS = TimeUnit.MILLISECONDS.toNanos(300);
 
   /** The status of a follower is up to one gossip interval older than the leader's own. */
-  private static final long MAX_LAG_ENTRY_COUNT = 500;
+  static final long MAX_LAG_ENTRY_COUNT = 500;
 
   /** A node whose leaders each take less of the time is no bottleneck. */
   private static final double MIN_BOTTLENECK_SHARE = 0.1;
@@ -41,7 +41,7 @@ final class LeaderPlanner {
   /**
    * A new leader serves nothing until its replay ends, at 2 MB/s in a JVM that has just started.
    */
-  private static final long MAX_REPLAY_BYTES = 256 << 10;
+  static final long MAX_REPLAY_BYTES = 256 << 10;
 
   /** Covers the noise of the busy shares. */
   private static final double MIN_RELIEF_RATIO = 1.1;

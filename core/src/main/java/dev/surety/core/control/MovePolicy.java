@@ -51,7 +51,7 @@ record MovePolicy(ClusterMetadata metadata, ObservedStatus observed) {
                 .allMatch(
                     id ->
                         placement.getReplicaIdsList().contains(id)
-                            || observed.canVote(id, group)
+                            || (observed.canVote(id, group) && !awaitsReplay(placement, group, id))
                             || isLost(id));
     return isFinished
         ? Optional.of(new ControlAction.ConfirmMove(group, finalIds, placement.getMoveCount()))
@@ -101,6 +101,19 @@ record MovePolicy(ClusterMetadata metadata, ObservedStatus observed) {
               }
             });
     return spareBytes;
+  }
+
+  /**
+   * Whether a move waits for its new replica to apply the log. The group's next move could
+   * otherwise make it the leader, which serves nothing until then. A repair does not wait.
+   */
+  private boolean awaitsReplay(Placement placement, int group, String newId) {
+    ReplicaStatus replica = Objects.requireNonNull(observed.findReplica(newId, group));
+    ReplicaStatus leader = Objects.requireNonNull(observed.findLeaderReplica(group));
+    return (replica.getReplayBytes() > LeaderPlanner.MAX_REPLAY_BYTES
+            || leader.getAppliedIndex() - replica.getAppliedIndex() > LeaderPlanner.MAX_LAG_ENTRY_COUNT)
+        && placement.getReplicaIdsCount() >= ReplicaCounts.DEFAULT
+        && placement.getReplicaIdsList().stream().allMatch(observed::isRunning);
   }
 
   /** A group shrinks only to replicas that can vote, since each of them then counts for more. */

@@ -19,6 +19,14 @@ public final class MovePlanner {
   /** Concurrent moves to one node that restore a missing or dead replica. Other moves wait. */
   private static final int MAX_INCOMING_REPAIR_COUNT = 4;
 
+  /**
+   * The same from {@link #LARGE_INCOMING_BYTES}. Copies share the node's bandwidth with appends,
+   * and each replica has to apply the entries that were committed during its copy.
+   */
+  private static final int MAX_LARGE_REPAIR_COUNT = 2;
+
+  private static final long LARGE_INCOMING_BYTES = 128L << 20;
+
   /** Bounds the time of one call of {@link #planMoves}. */
   private static final int MAX_PLANNED_MOVE_COUNT = 8;
 
@@ -129,7 +137,7 @@ public final class MovePlanner {
         .filter(
             candidate ->
                 incomingCounts.getOrDefault(candidate.destinationId(), 0)
-                    < getIncomingLimit(candidate.reason()))
+                    < getIncomingLimit(candidate))
         .min(
             BY_URGENCY
                 .thenComparingInt(candidate -> -candidate.loadGap())
@@ -154,10 +162,13 @@ public final class MovePlanner {
         .flatMap(best -> candidates.stream().filter(each -> BY_URGENCY.compare(each, best) == 0));
   }
 
-  private static int getIncomingLimit(Reason reason) {
-    return reason == Reason.MISSING_REPLICA || reason == Reason.DEAD_MEMBER
+  private int getIncomingLimit(Candidate candidate) {
+    if (candidate.reason() != Reason.MISSING_REPLICA && candidate.reason() != Reason.DEAD_MEMBER) {
+      return 1;
+    }
+    return incomingBytes.getOrDefault(candidate.destinationId(), 0L) < LARGE_INCOMING_BYTES
         ? MAX_INCOMING_REPAIR_COUNT
-        : 1;
+        : MAX_LARGE_REPAIR_COUNT;
   }
 
   /**

@@ -43,7 +43,10 @@ final class ModelNode {
   double threadShare = 1;
 
   /** In replicas, each of which stores one byte. */
-  int diskCapacity = Integer.MAX_VALUE;
+  long diskCapacity = Integer.MAX_VALUE;
+
+  /** What each replica that the node opens reports, until a test changes that. */
+  long initialReplayBytes;
 
   /** If set, the node announces this leader penalty instead of the one that it measures. */
   @Nullable Integer fixedPenalty;
@@ -97,6 +100,7 @@ final class ModelNode {
             ReplicaStatus.newBuilder()
                 .setPartition(group.index)
                 .setConfigurationVersion(1)
+                .setReplayBytes(initialReplayBytes)
                 .setStoredBytes(1));
         checkEndsMs.put(group.index, nowMs + random.nextInt(1500));
       }

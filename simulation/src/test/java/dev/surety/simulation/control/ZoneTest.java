@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.surety.core.metadata.Groups;
 import dev.surety.core.metadata.Zones;
 import dev.surety.protocol.Placement;
+import dev.surety.protocol.ReplicaStatus;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -53,6 +54,37 @@ class ZoneTest {
                         .anyMatch(node -> node.replicas.size() >= node.diskCapacity)))
         .isFalse();
     assertThat(cluster.groups).filteredOn(group -> countRunning(group) == 3).hasSizeGreaterThan(4);
+  }
+
+  @Test
+  void repairsALostZoneWithTwoLargeCopiesForEachNode() {
+    startCluster(3);
+    cluster.nodes.values().stream()
+        .flatMap(node -> node.replicas.values().stream())
+        .forEach(replica -> replica.setStoredBytes(200 << 20));
+    cluster.nodes.values().forEach(node -> node.diskCapacity = Long.MAX_VALUE / 2);
+    cluster.nodes.values().forEach(node -> node.initialReplayBytes = 12 << 20);
+
+    setZoneFault(NodeFault.KILLED);
+
+    assertThat(cluster.runUntil(90, () -> countMaxIncoming() > 2)).isFalse();
+    assertThat(cluster.groups).allMatch(group -> countRunning(group) == 3);
+    assertThat(countMaxIncoming()).as("repairs that wait for a replay").isZero();
+  }
+
+  @Test
+  void movesNoFurtherReplicaToANewNodeWhileItReplaysEntries() {
+    startCluster(3);
+    cluster.addNode();
+    ModelNode node = cluster.getNode("n6");
+    node.initialReplayBytes = 12 << 20;
+    cluster.runFor(60);
+    assertThat(node.replicas).hasSize(1);
+
+    node.initialReplayBytes = 0;
+    node.replicas.values().forEach(ReplicaStatus.Builder::clearReplayBytes);
+    cluster.runFor(60);
+    assertThat(node.replicas).hasSizeGreaterThanOrEqualTo(8);
   }
 
   @Test
