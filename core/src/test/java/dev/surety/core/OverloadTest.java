@@ -125,9 +125,9 @@ class OverloadTest {
   @Test
   void keepsTheQueueShortOnceTheBacklogOfADeployHasDrained() {
     replaceWorker();
-    offerAppends(200, 800, () -> {});
+    offerAppends(300, 560, () -> {});
     replies.clear();
-    offerAppends(50, 800, () -> {});
+    offerAppends(50, 560, () -> {});
 
     assertThat(replies).anyMatch(Reply::refused).allMatch(reply -> reply.latencyMs() <= 1500);
   }
@@ -144,13 +144,13 @@ class OverloadTest {
   @Test
   void asksProducersToWaitLongerTheMoreItRefuses() {
     fixture.processor = event -> List.of();
-    offerAppends(50, 600, () -> {});
+    offerAppends(50, 425, () -> {});
     assertThat(replies)
         .filteredOn(Reply::refused)
         .isNotEmpty()
         .allMatch(reply -> reply.retryAfterMs() == 1000);
 
-    offerAppends(100, 2400, () -> {});
+    offerAppends(100, 1700, () -> {});
     assertThat(replies.stream().filter(Reply::refused).toList().getLast().retryAfterMs())
         .isEqualTo(5000);
   }
@@ -203,12 +203,12 @@ class OverloadTest {
 
   /** The base window would admit 2,400 and 800 appends a second. */
   @ParameterizedTest
-  @ValueSource(ints = {100, 300})
-  void admitsTheSameRateWhateverACommitTakes(int commitMs) {
+  @CsvSource({"100, 3000", "300, 1500"})
+  void admitsMoreAppendsAtATimeWhileCommitsAreSlow(int commitMs, int appendsPerSecond) {
     fixture.processor = event -> List.of();
     fixture.commitsStalled = true;
     for (int timeMs = 0; timeMs < 12_000; timeMs += commitMs) {
-      for (int index = 0; index < 3 * commitMs; index++) {
+      for (int index = 0; index < appendsPerSecond * commitMs / 1000; index++) {
         submitAppend("s" + random.nextInt(20_000));
       }
       fixture.advanceTime(Duration.ofMillis(commitMs));
@@ -262,11 +262,11 @@ class OverloadTest {
     offerAppends(100, 1000, () -> {});
 
     assertThat(replies).allMatch(reply -> reply.latencyMs() <= 1500);
-    assertThat(replies.stream().filter(reply -> !reply.refused())).hasSizeBetween(45_000, 55_000);
+    assertThat(replies.stream().filter(reply -> !reply.refused())).hasSizeBetween(30_000, 40_000);
     fixture.resumeCommits();
     assertThat(fixture.entries)
         .allMatch(
-            entry -> entry.getCommandsList().stream().filter(Command::hasAppend).count() <= 512);
+            entry -> entry.getCommandsList().stream().filter(Command::hasAppend).count() <= 362);
   }
 
   @Test

@@ -12,11 +12,11 @@ final class AdmissionWindow {
   /** The base size: two events of the maximum size, or about 240 small appends. */
   static final int MAX_COST_BYTES = 2 << 20;
 
-  /** Up to this commit time the window has its base size, and then admits a constant rate. */
+  /** Up to this commit time the window has its base size. */
   private static final long BASE_COMMIT_NS = TimeUnit.MILLISECONDS.toNanos(50);
 
   /** The appends of this many windows and their later commands still fit into one round. */
-  private static final int MAX_GROWTH_FACTOR = 6;
+  private static final int MAX_GROWTH_FACTOR = 4;
 
   /** Late effects show that the commit time is not the limit. This outlasts an oscillation. */
   private static final long GROWTH_PAUSE_NS = TimeUnit.SECONDS.toNanos(5);
@@ -52,9 +52,13 @@ final class AdmissionWindow {
     return costBytes;
   }
 
+  boolean hadLateEffects(long nowNs) {
+    return nowNs < growthResumeNs;
+  }
+
   /** Counts an append that has occupied {@code appendCostBytes} for {@code durationNs}. */
   void recordAppend(long appendCostBytes, long durationNs) {
-    lag.recordAppend();
+    lag.recordAppend(durationNs);
     appendCount++;
     occupiedByteNs += (double) appendCostBytes * durationNs;
   }
@@ -78,8 +82,9 @@ final class AdmissionWindow {
     appendCount = 0;
     occupiedByteNs = 0;
     double targetBytes = MAX_COST_BYTES / computeDivisor(measurement);
-    if (nowNs >= growthResumeNs) {
-      targetBytes *= Math.clamp((double) commitNs / BASE_COMMIT_NS, 1, MAX_GROWTH_FACTOR);
+    if (!hadLateEffects(nowNs)) {
+      // On saturated cores the commit time follows the window, so linear growth would feed itself.
+      targetBytes *= Math.clamp(Math.sqrt((double) commitNs / BASE_COMMIT_NS), 1, MAX_GROWTH_FACTOR);
     } else if (measurement.fanOut() > MAX_REOPENING_FAN_OUT) {
       targetBytes = Math.min(targetBytes, Math.max(1, sustainedBytes));
     }

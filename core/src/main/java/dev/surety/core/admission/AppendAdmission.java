@@ -19,6 +19,9 @@ public final class AppendAdmission {
   private static final int MIN_LARGE_COST_BYTES = AppendQueue.APPEND_COST_BYTES + (32 << 10);
   private static final long CONTENTION_RETENTION_NS = TimeUnit.SECONDS.toNanos(2);
 
+  /** Appends pass commands that have waited longer only after a deploy. */
+  private static final long MAX_PASSED_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(100);
+
   private final LeaderContext context;
   private final ProcessingLag lag;
   private final AdmissionWindow window;
@@ -36,6 +39,7 @@ public final class AppendAdmission {
     smallAppends = new AppendQueue(context, window, lag, () -> false);
     largeAppends =
         new AppendQueue(context, window, lag, () -> context.getMonotonicNs() < contentionEndNs);
+    context.batcher().setAppendPriority(this::mayAppendsPass);
   }
 
   /**
@@ -61,6 +65,13 @@ public final class AppendAdmission {
       }
       smallAppends.submitAppend(append);
     }
+  }
+
+  /** Under overload, the wait behind the commits is what slows the appends. */
+  private boolean mayAppendsPass() {
+    long delayNs = context.batcher().getQueueDelayNs();
+    return !window.hadLateEffects(context.getMonotonicNs())
+        && (delayNs < MAX_PASSED_DELAY_NS || lag.hasDeployedWithin(delayNs));
   }
 
   /** Notes when a worker last connected or left, which is a deploy or has the same effect. */

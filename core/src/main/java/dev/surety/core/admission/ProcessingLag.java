@@ -94,6 +94,7 @@ final class ProcessingLag {
   private long deployOutcomeCount;
   private long lateDeployOutcomeCount;
   private long initialOpenCount;
+  private long minCommitNs = Long.MAX_VALUE;
 
   ProcessingLag(LeaderContext context) {
     this.context = context;
@@ -115,8 +116,10 @@ final class ProcessingLag {
         || context.getMonotonicNs() - durationNs < catchUpEndNs;
   }
 
-  void recordAppend() {
+  /** The shortest commit measures a round of the log. Longer ones include stalls and queues. */
+  void recordAppend(long commitNs) {
     appendCount++;
+    minCommitNs = Math.min(minCommitNs, commitNs);
   }
 
   void recordOutcome(String stream, OpenObligation obligation) {
@@ -164,8 +167,9 @@ final class ProcessingLag {
         new Measurement(
             openCount < toleratedOpenCount ? 1 : lateness,
             Math.max(1, recentObligationCount / Math.max(1, recentAppendCount)), outcomeCount);
-    long commitMs = TimeUnit.NANOSECONDS.toMillis(context.batcher().getCommitNs());
-    lateMs = Math.max(MIN_LATE_MS, LATE_ROUND_COUNT * commitMs);
+    if (appendCount > 0) {
+      lateMs = Math.max(MIN_LATE_MS, LATE_ROUND_COUNT * TimeUnit.NANOSECONDS.toMillis(minCommitNs));
+    }
     lateStreams.clear();
     Arrays.fill(streamCountsByLag, 0);
     appendCount = 0;
@@ -173,6 +177,7 @@ final class ProcessingLag {
     deployOutcomeCount = 0;
     lateDeployOutcomeCount = 0;
     initialOpenCount = openCount;
+    minCommitNs = Long.MAX_VALUE;
     return measurement;
   }
 

@@ -15,6 +15,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
@@ -60,6 +61,7 @@ public final class CommandBatcher {
   private final Deque<List<Submission>> inFlight = new ArrayDeque<>();
   private final CommitTimer commitTimer = new CommitTimer(MAX_IN_FLIGHT_COUNT);
   private Predicate<String> isErased = stream -> false;
+  private BooleanSupplier mayAppendsPass = () -> false;
   private int featureVersion;
   private long queuedBytes;
   private long queuedCostBytes;
@@ -92,6 +94,11 @@ public final class CommandBatcher {
   /** Keeps the name and data of each stream that matches {@code check} out of later entries. */
   public void setErasureCheck(Predicate<String> check) {
     isErased = check;
+  }
+
+  /** Lets appends pass a backlog of other commands while {@code condition} holds. */
+  public void setAppendPriority(BooleanSupplier condition) {
+    mayAppendsPass = condition;
   }
 
   public EntryPacer getPacer() {
@@ -219,7 +226,7 @@ public final class CommandBatcher {
 
   private List<Submission> takeQueuedCommands(long nowNs) {
     List<Submission> submissions = new ArrayList<>(Math.min(queue.size(), MAX_BATCH_COMMAND_COUNT));
-    long batchBytes = hasFullBatch() ? takeAppends(submissions) : 0;
+    long batchBytes = hasFullBatch() && mayAppendsPass.getAsBoolean() ? takeAppends(submissions) : 0;
     while (queue.hasReadySubmission()
         && batchBytes < MAX_BATCH_BYTES
         && submissions.size() < MAX_BATCH_COMMAND_COUNT) {
