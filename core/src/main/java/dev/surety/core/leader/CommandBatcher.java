@@ -23,7 +23,7 @@ import java.util.function.ToLongFunction;
 /**
  * Collects one leader's commands into few log entries, in the order of a {@link CommandQueue}. An
  * entry costs far more than a command, so under load only one entry is in flight and the next grows
- * meanwhile. A slow commit is overlapped by further entries, so that a command does not wait for two.
+ * meanwhile. A slow commit is overlapped by further large entries, so that a command does not wait for two.
  */
 public final class CommandBatcher {
   private static final int MAX_BATCH_BYTES = 1 << 20;
@@ -195,10 +195,13 @@ public final class CommandBatcher {
     if (queue.isEmpty() || inFlight.size() >= MAX_IN_FLIGHT_COUNT) {
       return Long.MAX_VALUE;
     }
-    long earliestNs =
-        inFlight.isEmpty() || overlapsEntries()
-            ? nowNs
-            : Math.max(nowNs, commitTimer.getOverlapNs());
+    long earliestNs = nowNs;
+    if (!inFlight.isEmpty() && !overlapsEntries()) {
+      if (queue.size() < MODERATE_LOAD_COMMAND_COUNT) {
+        return Long.MAX_VALUE;
+      }
+      earliestNs = Math.max(nowNs, commitTimer.getOverlapNs());
+    }
     return expedited || hasFullBatch()
         ? earliestNs
         : Math.max(earliestNs, pacer.getProposalNs(queue.size(), nowNs));

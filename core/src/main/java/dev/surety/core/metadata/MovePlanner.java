@@ -20,11 +20,9 @@ public final class MovePlanner {
   private static final int MAX_INCOMING_REPAIR_COUNT = 4;
 
   /**
-   * The same from {@link #LARGE_INCOMING_BYTES}. Copies share the node's bandwidth with appends,
+   * From this size, a node's repairs also wait. Copies share the node's bandwidth with appends,
    * and each replica has to apply the entries that were committed during its copy.
    */
-  private static final int MAX_LARGE_REPAIR_COUNT = 2;
-
   private static final long LARGE_INCOMING_BYTES = 128L << 20;
 
   /** Bounds the time of one call of {@link #planMoves}. */
@@ -168,7 +166,7 @@ public final class MovePlanner {
     }
     return incomingBytes.getOrDefault(candidate.destinationId(), 0L) < LARGE_INCOMING_BYTES
         ? MAX_INCOMING_REPAIR_COUNT
-        : MAX_LARGE_REPAIR_COUNT;
+        : 1;
   }
 
   /**

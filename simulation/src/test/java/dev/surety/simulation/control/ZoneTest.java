@@ -57,7 +57,7 @@ class ZoneTest {
   }
 
   @Test
-  void repairsALostZoneWithTwoLargeCopiesForEachNode() {
+  void repairsALostZoneWithOneLargeCopyForEachNode() {
     startCluster(3);
     cluster.nodes.values().stream()
         .flatMap(node -> node.replicas.values().stream())
@@ -67,9 +67,12 @@ class ZoneTest {
 
     setZoneFault(NodeFault.KILLED);
 
-    assertThat(cluster.runUntil(90, () -> countMaxIncoming() > 2)).isFalse();
+    assertThat(cluster.runUntil(90, () -> countMaxIncoming() > 1)).isFalse();
     assertThat(cluster.groups).allMatch(group -> countRunning(group) == 3);
-    assertThat(countMaxIncoming()).as("repairs that wait for a replay").isZero();
+    assertThat(cluster.metadata.getPartitionsList())
+        .flatMap(Placement::getReplicaIdsList)
+        .as("replicas after repairs that wait for no replay")
+        .noneMatch(id -> cluster.getNode(id).fault.isSilent());
   }
 
   @Test
