@@ -141,6 +141,45 @@ class OverloadTest {
     assertThat(replies).noneMatch(Reply::refused);
   }
 
+  /** Each call that starts needs a connection, and an append waits for its whole round. */
+  @Test
+  void startsFewCallsOfABacklogInEachRoundBesideAppends() {
+    offerAppends(100, 120, () -> grantPermits(0));
+    offerAppends(55, 20, () -> grantPermits(0));
+    int initialEntryCount = fixture.entries.size();
+    replies.clear();
+
+    offerAppends(3, 20, () -> grantPermits(3000));
+    assertThat(countAttempts(initialEntryCount)).isBetween(500L, 2000L);
+
+    offerAppends(60, 20, () -> grantPermits(3000));
+    assertThat(replies).allMatch(reply -> !reply.refused() && reply.latencyMs() <= 200);
+    assertThat(countOpen()).isLessThan(200);
+  }
+
+  @Test
+  void startsAllCallsOfABacklogAtOnceWithoutAppends() {
+    offerAppends(50, 120, () -> grantPermits(0));
+    runCommits(55);
+    int initialEntryCount = fixture.entries.size();
+
+    grantPermits(3000);
+    runCommits(1);
+
+    assertThat(countAttempts(initialEntryCount)).isGreaterThanOrEqualTo(3000);
+  }
+
+  /** The appends and their commits alone keep the log above the limit for a backlog. */
+  @Test
+  void drainsABacklogWhileAppendsKeepTheLogBusy() {
+    offerAppends(70, 300, () -> grantPermits(0));
+    long initialOpenCount = countOpen();
+
+    offerAppends(40, 300, () -> grantPermits(1000));
+
+    assertThat(countOpen()).isLessThan(initialOpenCount - 1000);
+  }
+
   @Test
   void asksProducersToWaitLongerTheMoreItRefuses() {
     fixture.processor = event -> List.of();
@@ -368,6 +407,14 @@ class OverloadTest {
     after40Seconds.run();
     offerAppends(300, 400, () -> grantPermits(120));
     return countOpen() - initialOpenCount;
+  }
+
+  private long countAttempts(int firstEntryIndex) {
+    return fixture.entries.stream()
+        .skip(firstEntryIndex)
+        .flatMap(entry -> entry.getCommandsList().stream())
+        .filter(Command::hasStartAttempt)
+        .count();
   }
 
   private long countOpen() {

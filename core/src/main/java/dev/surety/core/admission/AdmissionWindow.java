@@ -84,7 +84,8 @@ final class AdmissionWindow {
     double targetBytes = MAX_COST_BYTES / computeDivisor(measurement);
     if (!hadLateEffects(nowNs)) {
       // On saturated cores the commit time follows the window, so linear growth would feed itself.
-      targetBytes *= Math.clamp(Math.sqrt((double) commitNs / BASE_COMMIT_NS), 1, MAX_GROWTH_FACTOR);
+      targetBytes *=
+          Math.clamp(Math.sqrt((double) commitNs / BASE_COMMIT_NS), 1, MAX_GROWTH_FACTOR);
     } else if (measurement.fanOut() > MAX_REOPENING_FAN_OUT) {
       targetBytes = Math.min(targetBytes, Math.max(1, sustainedBytes));
     }

@@ -56,7 +56,9 @@ final class ProcessingLag {
   /** The events until this long after a worker has connected or left belong to the deploy. */
   private static final long DEPLOY_MS = 10_000;
 
-  /** A lag that has lasted this long is overload, which a later change of workers does not excuse. */
+  /**
+   * A lag that has lasted this long is overload, which a later change of workers does not excuse.
+   */
   private static final long OVERLOAD_NS = TimeUnit.SECONDS.toNanos(20);
 
   /**
@@ -166,7 +168,8 @@ final class ProcessingLag {
     var measurement =
         new Measurement(
             openCount < toleratedOpenCount ? 1 : lateness,
-            Math.max(1, recentObligationCount / Math.max(1, recentAppendCount)), outcomeCount);
+            Math.max(1, recentObligationCount / Math.max(1, recentAppendCount)),
+            outcomeCount);
     if (appendCount > 0) {
       lateMs = Math.max(MIN_LATE_MS, LATE_ROUND_COUNT * TimeUnit.NANOSECONDS.toMillis(minCommitNs));
     }

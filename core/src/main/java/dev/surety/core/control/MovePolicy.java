@@ -111,7 +111,8 @@ record MovePolicy(ClusterMetadata metadata, ObservedStatus observed) {
     ReplicaStatus replica = Objects.requireNonNull(observed.findReplica(newId, group));
     ReplicaStatus leader = Objects.requireNonNull(observed.findLeaderReplica(group));
     return (replica.getReplayBytes() > LeaderPlanner.MAX_REPLAY_BYTES
-            || leader.getAppliedIndex() - replica.getAppliedIndex() > LeaderPlanner.MAX_LAG_ENTRY_COUNT)
+            || leader.getAppliedIndex() - replica.getAppliedIndex()
+                > LeaderPlanner.MAX_LAG_ENTRY_COUNT)
         && placement.getReplicaIdsCount() >= ReplicaCounts.DEFAULT
         && placement.getReplicaIdsList().stream().allMatch(observed::isRunning);
   }

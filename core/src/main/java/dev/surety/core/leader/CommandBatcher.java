@@ -23,7 +23,8 @@ import java.util.function.ToLongFunction;
 /**
  * Collects one leader's commands into few log entries, in the order of a {@link CommandQueue}. An
  * entry costs far more than a command, so under load only one entry is in flight and the next grows
- * meanwhile. A slow commit is overlapped by further large entries, so that a command does not wait for two.
+ * meanwhile. A slow commit is overlapped by further large entries, so that a command does not wait
+ * for two.
  */
 public final class CommandBatcher {
   private static final int MAX_BATCH_BYTES = 1 << 20;
@@ -63,6 +64,7 @@ public final class CommandBatcher {
   private Predicate<String> isErased = stream -> false;
   private BooleanSupplier mayAppendsPass = () -> false;
   private int featureVersion;
+  private long lastAppendNs = Long.MIN_VALUE;
   private long queuedBytes;
   private long queuedCostBytes;
   private double meanCommandCount;
@@ -125,8 +127,11 @@ public final class CommandBatcher {
     long costBytes =
         command.getSerializedSize() + writtenBytes + estimateWrittenBytes.applyAsLong(command);
     long heapBytes = estimateBudgetedBytes(command);
-    queue.addSubmission(
-        new Submission(command, costBytes, heapBytes, onResult), clock.getMonotonicNs());
+    long nowNs = clock.getMonotonicNs();
+    queue.addSubmission(new Submission(command, costBytes, heapBytes, onResult), nowNs);
+    if (command.hasAppend()) {
+      lastAppendNs = nowNs;
+    }
     queuedCostBytes += costBytes;
     queuedBytes += command.getSerializedSize();
     addBudgetedBytes(heapBytes);
@@ -170,6 +175,20 @@ public final class CommandBatcher {
   /** Returns how long the next append has waited for its entry. */
   public long getAppendDelayNs() {
     return queue.computeAppendDelayNs(clock.getMonotonicNs());
+  }
+
+  /** Returns the monotonic time at which the last append was submitted, or the minimum. */
+  public long getLastAppendNs() {
+    return lastAppendNs;
+  }
+
+  /** Returns the number of commands that are queued or in flight. */
+  public int getPendingCount() {
+    int count = queue.size() + laneCycles.size();
+    for (List<Submission> entry : inFlight) {
+      count += entry.size();
+    }
+    return count;
   }
 
   /** Returns the recent time from an entry's proposal to its results. */
@@ -229,7 +248,8 @@ public final class CommandBatcher {
 
   private List<Submission> takeQueuedCommands(long nowNs) {
     List<Submission> submissions = new ArrayList<>(Math.min(queue.size(), MAX_BATCH_COMMAND_COUNT));
-    long batchBytes = hasFullBatch() && mayAppendsPass.getAsBoolean() ? takeAppends(submissions) : 0;
+    long batchBytes =
+        hasFullBatch() && mayAppendsPass.getAsBoolean() ? takeAppends(submissions) : 0;
     while (queue.hasReadySubmission()
         && batchBytes < MAX_BATCH_BYTES
         && submissions.size() < MAX_BATCH_COMMAND_COUNT) {

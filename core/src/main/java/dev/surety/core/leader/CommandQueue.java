@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Appends, which have had their turn in admission, keep their order among themselves. They pass
  * the commands beyond a window, and any others through {@link #removeAppend}, which equals an
- * earlier arrival. The other commands of a stream keep their order, and none passes a
- * command without a stream, or is passed by it.
+ * earlier arrival. The other commands of a stream keep their order, and none passes a command
+ * without a stream, or is passed by it.
  */
 final class CommandQueue {
   private static final int WINDOW_COMMAND_COUNT = 256;

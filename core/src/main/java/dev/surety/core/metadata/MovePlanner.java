@@ -20,8 +20,8 @@ public final class MovePlanner {
   private static final int MAX_INCOMING_REPAIR_COUNT = 4;
 
   /**
-   * From this size, a node's repairs also wait. Copies share the node's bandwidth with appends,
-   * and each replica has to apply the entries that were committed during its copy.
+   * From this size, a node's repairs also wait. Copies share the node's bandwidth with appends, and
+   * each replica has to apply the entries that were committed during its copy.
    */
   private static final long LARGE_INCOMING_BYTES = 128L << 20;
 

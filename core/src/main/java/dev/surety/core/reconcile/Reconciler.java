@@ -54,6 +54,7 @@ public final class Reconciler {
   private final CredentialGate credentials;
   private final LaneHoldRunner holds;
   private final WorkFinder finder;
+  private final BacklogGate backlog;
 
   public Reconciler(LeaderContext context, EvidenceOutbox outbox) {
     this.context = context;
@@ -70,6 +71,7 @@ public final class Reconciler {
     events = new EventSender(context, lanes);
     credentials = new CredentialGate(context, lanes, this::spendPermit);
     holds = new LaneHoldRunner(context, lapseClock);
+    backlog = new BacklogGate(context);
   }
 
   public LaneHoldRunner getLaneHolds() {
@@ -90,6 +92,9 @@ public final class Reconciler {
 
   /** Lets first attempts share an entry with the commit that records their obligations. */
   public void startAttemptsWithCommit(String stream, List<EventOutput> outputs) {
+    for (EventOutput output : outputs) {
+      backlog.recordObligations(output.getObligationsCount());
+    }
     if (!context.barrier().allowsCalls()) {
       return;
     }
@@ -118,11 +123,12 @@ public final class Reconciler {
       return false;
     }
     events.followRecoveries();
+    boolean hasHeldPermits = backlog.releasePermits(LANE_BUDGET);
     long maxReadBytes = admission.getReadBytes() + PAYLOAD_BUDGET_BYTES;
     for (int count = 0; count < LANE_BUDGET && admission.getReadBytes() < maxReadBytes; count++) {
       Lane lane = lanes.pollMarkedLane();
       if (lane == null) {
-        return false;
+        return hasHeldPermits;
       }
       reconcileLane(lane, null);
     }
@@ -224,6 +230,7 @@ public final class Reconciler {
   /** Starts no further call. Calls in flight finish, and their evidence goes to the next leader. */
   public void close() {
     calls.replies.close();
+    backlog.close();
     resolutions.close();
     repins.close();
     lanes.clear();
@@ -396,8 +403,19 @@ public final class Reconciler {
     if (permit == null) {
       var wait = new Lane.PermitWait(request);
       lane.setPermitWait(wait);
+      long requestNs = context.getMonotonicNs();
       wait.ticket =
-          context.ports().permits().enqueue(request, granted -> handleGrant(lane, wait, granted));
+          context
+              .ports()
+              .permits()
+              .enqueue(
+                  request,
+                  granted ->
+                      backlog.submitPermit(
+                          request,
+                          requestNs,
+                          granted,
+                          released -> handleGrant(lane, wait, released)));
     }
     return permit;
   }
