@@ -146,6 +146,22 @@ class ReplicationTest extends ClusterTestBase {
   }
 
   @Test
+  void newVoterGetsAFreshSnapshotInsteadOfALongLog() throws Exception {
+    cluster.policy = new SnapshotPolicy(8 << 20, Duration.ofHours(1), 1 << 30, 100 << 20);
+    cluster.startNode("a", List.of("a"), StartMode.CHECKED);
+    cluster.commitEntries(85, 100_000);
+    waitUntil("a snapshot exists", () -> cluster.hasSnapshot("a"));
+    cluster.commitEntries(25, 100_000);
+    cluster.startNode("b", List.of(), StartMode.CHECKED);
+
+    cluster.changeVoters("a", "b");
+
+    cluster.verifyReplicas("a", "b");
+    assertThat(cluster.getListener("b").loadCount).isPositive();
+    waitUntil("a takes another snapshot", () -> cluster.getListener("a").savedEntryCount == 110);
+  }
+
+  @Test
   void leaderWhoseLargePacketsAreLostIsReplaced() throws Exception {
     try (var proxy = new CorruptingProxy()) {
       cluster.routeConnections(proxy);

@@ -36,6 +36,15 @@ public record ConsensusPorts(
   }
 
   public interface Snapshots {
+    /** Whether there is a snapshot, and copying it costs less than replaying the whole log. */
+    boolean isCheaperThanLog();
+
+    /**
+     * Precedes {@link #acquireSnapshot}. Returns false, for a bounded time, while a snapshot is
+     * being taken that spares the follower many entries.
+     */
+    boolean prepareSnapshot();
+
     /** Returns the newest snapshot, which stays available until {@link #releaseSnapshot}. */
     LogPosition acquireSnapshot();
 

@@ -107,8 +107,11 @@ final class Replicator {
   }
 
   void sendProbe() {
-    if (offeredSnapshot == null && nextIndex <= log.getBaseIndex()) {
+    if (offeredSnapshot == null && needsSnapshot()) {
       isProbing = true;
+      if (!state.ports.snapshots().prepareSnapshot()) {
+        return; // The next tick repeats the probe.
+      }
       offeredSnapshot = state.ports.snapshots().acquireSnapshot();
     }
     if (offeredSnapshot == null) {
@@ -119,6 +122,11 @@ final class Replicator {
           new SnapshotOffer(
               state.getTerm(), session, offeredSnapshot.getTerm(), offeredSnapshot.getIndex()));
     }
+  }
+
+  private boolean needsSnapshot() {
+    return nextIndex <= log.getBaseIndex()
+        || (isProbing && nextIndex == 1 && state.ports.snapshots().isCheaperThanLog());
   }
 
   void recordResponse(long round, long nowNs) {

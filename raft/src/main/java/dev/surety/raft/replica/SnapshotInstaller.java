@@ -8,6 +8,7 @@ import dev.surety.raft.proto.SnapshotRequest;
 import dev.surety.raft.snapshot.SnapshotDownload;
 import dev.surety.raft.snapshot.SnapshotStore;
 import dev.surety.raft.wal.FullDisk;
+import dev.surety.raft.wal.GroupLog;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Objects;
@@ -23,6 +24,14 @@ final class SnapshotInstaller implements ConsensusPorts.Snapshots {
   private static final Duration CHUNK_TIMEOUT = Duration.ofSeconds(60);
   private static final long FULL_DISK_RETRY_SECONDS = 5;
 
+  /** Taking or copying a snapshot is worth sparing a follower entries of this size. */
+  private static final long MIN_SKIPPED_BYTES = 2 << 20;
+
+  /** A follower gets the older snapshot if a new one takes longer than this. */
+  private static final Duration REFRESH_TIMEOUT = Duration.ofSeconds(3);
+
+  private record Refresh(long staleIndex, long startNs) {}
+
   private record Transfer(String senderId, long index, SnapshotDownload download) {}
 
   private interface Step {
@@ -32,10 +41,14 @@ final class SnapshotInstaller implements ConsensusPorts.Snapshots {
   private final ReplicaContext context;
   private final Replica replica;
   private final SnapshotStore store;
+  private final GroupLog log;
   private final String groupId;
   private final LogListener listener;
   private volatile CompletableFuture<Void> lastStep = CompletableFuture.completedFuture(null);
   private volatile @Nullable Transfer transfer;
+
+  /** The last snapshot that was requested for a follower. Belongs to the replica's thread. */
+  private @Nullable Refresh refresh;
 
   SnapshotInstaller(
       ReplicaContext context, Replica replica, ReplicaStorage storage, LogListener listener) {
@@ -43,7 +56,28 @@ final class SnapshotInstaller implements ConsensusPorts.Snapshots {
     this.replica = replica;
     this.listener = listener;
     store = storage.snapshots();
+    log = storage.log();
     groupId = storage.log().getGroupId();
+  }
+
+  @Override
+  public boolean isCheaperThanLog() {
+    return log.sumBytes(1, store.getNewestPosition().getIndex()) >= MIN_SKIPPED_BYTES;
+  }
+
+  @Override
+  public boolean prepareSnapshot() {
+    long nowNs = ReplicaLoop.getNowNs();
+    long newestIndex = store.getNewestPosition().getIndex();
+    if (refresh == null || nowNs - refresh.startNs() > 2 * REFRESH_TIMEOUT.toNanos()) {
+      if (log.sumBytesAfter(newestIndex) < MIN_SKIPPED_BYTES) {
+        return true;
+      }
+      refresh = new Refresh(newestIndex, nowNs);
+      replica.requestSnapshot();
+    }
+    return newestIndex > refresh.staleIndex()
+        || nowNs - refresh.startNs() > REFRESH_TIMEOUT.toNanos();
   }
 
   @Override

@@ -21,6 +21,7 @@ final class SimulatedSnapshots implements ConsensusPorts.Snapshots {
   private final CheckedListener listener;
   private final List<Snapshot> acquired = new ArrayList<>();
   private boolean isDownloading;
+  private int preparationCount;
 
   SimulatedSnapshots(ReplicaProcess process, Machine machine, CheckedListener listener) {
     this.process = process;
@@ -44,6 +45,17 @@ final class SimulatedSnapshots implements ConsensusPorts.Snapshots {
               listener.getAppliedIndex());
       process.schedule(timeline.drawNs(20), () -> publishSnapshot(snapshot));
     }
+  }
+
+  /** Either answer has to be safe. */
+  @Override
+  public boolean isCheaperThanLog() {
+    return machine.disk.getSnapshotIndex() % 2 == 1;
+  }
+
+  @Override
+  public boolean prepareSnapshot() {
+    return ++preparationCount % 3 != 0;
   }
 
   @Override
