@@ -51,7 +51,7 @@ In one storm and 50 s at 9,000 events/s, followers applied 75 MB of entries beca
 |---|---|
 | One entry too many was applied, and the change set in transit no longer started at the follower's index | At 7/8 of its limit, a follower takes no more entries from its log, unless it is elected or needs them for changes that it has |
 | A learner got no changes | It gets them from the start of its move |
-| A follower kept two change sets, so one that was further behind could use none | It keeps the others in an unlinked file, if 2 GiB and the file's size stay free |
+| A follower kept two change sets, so one that was further behind could use none | It keeps the others in an unlinked file, of at most 1 GiB and for at most 5 minutes, if 2 GiB and the file's size stay free |
 | After a transfer of leadership, the successor and the third replica applied everything since the last flush | The leader flushes first, and waits up to 500 ms for its successor to have the changes |
 
 A new replica still applies the entries between its snapshot and its first change set, by calculation 3 s of load on average. A fresh snapshot for each move would remove those, and was not built.

@@ -19,12 +19,14 @@ import org.jspecify.annotations.Nullable;
  * file. If one is lost, the partition applies its entries. Belongs to the partition's thread.
  */
 final class ChangeQueue {
-  /** A leader that has sent nothing for this long is idle, or no longer replicates to this node. */
-  static final long EXPIRY_NS = Duration.ofMinutes(1).toNanos();
+  /** A replica that has not reached a change set after this long has stopped or was removed. */
+  static final long EXPIRY_NS = Duration.ofMinutes(5).toNanos();
 
   static final int MAX_ITEM_COUNT = 4096;
 
   private static final class Item {
+    final long arrivalNs;
+
     /** Lacks its changes while they are in the file, or if they are lost. */
     FlushedChanges changes;
 
@@ -32,8 +34,9 @@ final class ChangeQueue {
     boolean isLoading;
     boolean isOffered;
 
-    Item(FlushedChanges changes) {
+    Item(FlushedChanges changes, long arrivalNs) {
       this.changes = changes;
+      this.arrivalNs = arrivalNs;
     }
   }
 
@@ -42,7 +45,6 @@ final class ChangeQueue {
   private final Consumer<FlushedChanges> offerChanges;
   private final Deque<Item> items = new ArrayDeque<>();
   private @Nullable SpoolFile file;
-  private long lastArrivalNs;
 
   /**
    * @param partitionThread calls {@link #offerNextChanges} after each task
@@ -58,7 +60,6 @@ final class ChangeQueue {
 
   /** The result completes, on any thread, once the queue can take the next changes. */
   CompletableFuture<?> addChanges(FlushedChanges changes, long nowNs) {
-    lastArrivalNs = nowNs;
     // Such items have overtaken these changes, or are from the log before a forced recovery.
     while (!items.isEmpty()
         && items.getLast().changes.getAppliedIndex() > changes.getAppliedIndex()) {
@@ -67,7 +68,7 @@ final class ChangeQueue {
     if (items.size() == MAX_ITEM_COUNT) {
       return CompletableFuture.completedFuture(null);
     }
-    var item = new Item(changes);
+    var item = new Item(changes, nowNs);
     items.addLast(item);
     if (items.size() <= DeferredEntries.MAX_WAITING_CHANGES_COUNT
         || changes.getChanges().isEmpty()) {
@@ -83,9 +84,10 @@ final class ChangeQueue {
 
   /** Drops the changes up to {@code appliedIndex}, and offers those that take their position. */
   void offerNextChanges(long appliedIndex, long nowNs) {
-    while (!items.isEmpty()
-        && (items.getFirst().changes.getAppliedIndex() <= appliedIndex
-            || nowNs - lastArrivalNs > EXPIRY_NS)) {
+    if (!items.isEmpty() && nowNs - items.getFirst().arrivalNs > EXPIRY_NS) {
+      items.clear();
+    }
+    while (!items.isEmpty() && items.getFirst().changes.getAppliedIndex() <= appliedIndex) {
       Item passed = items.removeFirst();
       // A new leader's first message has no changes, and tells the partition to expect the next.
       if (!passed.isOffered && passed.changes.getAppliedIndex() == appliedIndex) {

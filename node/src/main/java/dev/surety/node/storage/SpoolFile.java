@@ -23,6 +23,8 @@ public final class SpoolFile implements AutoCloseable {
   /** A write fails unless it leaves this much space, and as much again as the file has. */
   private static final long MIN_FREE_BYTES = 2L << 30;
 
+  private static final long MAX_FILE_BYTES = 1L << 30;
+
   /** Small enough that no array is humongous. */
   private static final int BLOCK_BYTES = 256 << 10;
 
@@ -82,6 +84,9 @@ public final class SpoolFile implements AutoCloseable {
 
   private Extent writeExtent(ByteString bytes) throws IOException {
     int size = bytes.size();
+    if (endPosition + size > MAX_FILE_BYTES) {
+      throw new IOException(path + " would exceed " + MAX_FILE_BYTES + " bytes");
+    }
     long usableBytes = Objects.requireNonNull(path.getParent()).toFile().getUsableSpace();
     if (usableBytes - size - endPosition < minFreeBytes) {
       throw new IOException("Only " + usableBytes + " bytes are free for " + path);

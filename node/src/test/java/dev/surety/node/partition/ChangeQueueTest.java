@@ -90,8 +90,9 @@ class ChangeQueueTest {
   }
 
   @Test
-  void dropsEverythingAfterTheLeaderHasStoppedSending() {
+  void dropsEverythingForAReplicaThatDoesNotAdvance() {
     addChangeSets(1, 6);
+    var _ = queue.addChanges(FlushedChanges.newBuilder().setAppliedIndex(7).build(), ChangeQueue.EXPIRY_NS);
 
     queue.offerNextChanges(0, ChangeQueue.EXPIRY_NS + 1);
     advanceTo(0);
