@@ -49,13 +49,15 @@ In one storm and 50 s at 9,000 events/s, followers applied 75 MB of entries beca
 
 | Cause | Now |
 |---|---|
-| One entry too many was applied, and the change set in transit no longer started at the follower's index | At 7/8 of its limit, a follower takes no more entries from its log, unless it is elected or needs them for changes that it has |
+| One entry too many was applied, and the change set in transit no longer started at the follower's index | At 7/8 of its limit, a follower takes no more entries from its log, unless it is elected, needs them for changes that it has, or has 12 MiB more in its log. My first version lacked that last rule: a replica drops appends behind a backlog of 16 MiB, so two followers with a smaller heap than their leader could have stalled its commits |
 | A learner got no changes | It gets them from the start of its move |
 | A follower kept two change sets, so one that was further behind could use none | It keeps the others in an unlinked file, of at most 1 GiB and for at most 5 minutes, if 2 GiB and the file's size stay free |
 | After a transfer of leadership, the successor and the third replica applied everything since the last flush | The leader flushes first, and waits up to 500 ms for its successor to have the changes |
+| A new replica of a cluster that still had its whole log got no snapshot, and applied every entry since the first. Elsewhere its snapshot was up to 16 s older than its first change set | It gets a snapshot if that covers 2 MiB of entries. The leader first takes a fresh one if 2 MiB follow the newest, and waits up to 3 s for it |
 
-A new replica still applies the entries between its snapshot and its first change set, by calculation 3 s of load on average. A fresh snapshot for each move would remove those, and was not built.
-Dropping the deferred entries and reading them again from the log was not built either: it would slow down every failover.
+I had guessed that the change sets alone would do. But with only those, applying still took 12% of the nodes while `growth --seconds 10 --rate 12000` moved its replicas, which led to the last row.
+
+Dropping the deferred entries and reading them again from the log was not built: it would slow down every failover.
 
 ## Smaller changes
 | Change | What it took before |

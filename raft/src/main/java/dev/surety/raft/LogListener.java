@@ -22,6 +22,14 @@ public interface LogListener extends EntryListener {
   }
 
   /**
+   * Whether a follower's entries should stay in the log until its leader sends something else. They
+   * are delivered anyway before their backlog would delay a commit.
+   */
+  default boolean awaitsLeader() {
+    return false;
+  }
+
+  /**
    * Precedes the read of each entry for its delivery, which follows at once if this is true.
    * Otherwise the replica asks again every few ms.
    */

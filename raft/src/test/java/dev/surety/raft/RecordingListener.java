@@ -14,6 +14,7 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** A state machine whose state is the list of its entries. */
 final class RecordingListener implements LogListener {
+  volatile boolean awaitsLeader;
   private final List<String> entries = new ArrayList<>();
   private final Map<String, CompletableFuture<Void>> proposals = new ConcurrentHashMap<>();
   volatile ReplicatedLog log;
@@ -55,6 +56,11 @@ final class RecordingListener implements LogListener {
     if (attachment instanceof CompletableFuture<?> result) {
       result.complete(null);
     }
+  }
+
+  @Override
+  public boolean awaitsLeader() {
+    return awaitsLeader;
   }
 
   @Override

@@ -162,6 +162,22 @@ class ReplicationTest extends ClusterTestBase {
   }
 
   @Test
+  void followersThatAwaitTheirLeaderDelayNeitherCommitsNorTheirElection() throws Exception {
+    cluster.limits = new RaftLimits(1 << 20, 64 << 20, 256);
+    cluster.startNodes("a", "b", "c");
+    cluster.verifyReplicas("a", "b", "c");
+    cluster.moveLeadership("a");
+    List.of("a", "b", "c").forEach(id -> cluster.getListener(id).awaitsLeader = true);
+
+    cluster.commitEntries(300, 10_000);
+    cluster.moveLeadership("b");
+    cluster.commitEntries(1, 10);
+
+    List.of("a", "b", "c").forEach(id -> cluster.getListener(id).awaitsLeader = false);
+    cluster.verifyReplicas("a", "b", "c");
+  }
+
+  @Test
   void leaderWhoseLargePacketsAreLostIsReplaced() throws Exception {
     try (var proxy = new CorruptingProxy()) {
       cluster.routeConnections(proxy);

@@ -105,6 +105,10 @@ final class ChangeQueue {
     }
   }
 
+  boolean isEmpty() {
+    return items.isEmpty();
+  }
+
   /** For a partition that has replaced its store, and with it the changes that it was offered. */
   void repeatOffers() {
     items.forEach(item -> item.isOffered = false);

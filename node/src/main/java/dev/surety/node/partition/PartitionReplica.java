@@ -263,14 +263,17 @@ final class PartitionReplica implements ScrubbedReplica, PurgedReplica {
   public boolean canAcceptEntries() {
     RocksStore current = store;
     return queuedBytes < maxQueuedBytes
-        && (queuedBytes < runtime.getRemainingDeferredBytes() || !hasOtherLeader())
+        && !(isDeferralFull() && runtime.isCatchingUp())
         && (current == null || current.hasCapacity(memory.getBufferBytes()));
   }
 
-  /** Only another node sends changes, and an elected replica needs every entry to lead. */
-  private boolean hasOtherLeader() {
-    String leaderId = log == null ? null : log.getLeaderId();
-    return leaderId != null && !leaderId.equals(runtime.getNodeId());
+  @Override
+  public boolean awaitsLeader() {
+    return isDeferralFull();
+  }
+
+  private boolean isDeferralFull() {
+    return queuedBytes >= runtime.getRemainingDeferredBytes();
   }
 
   /** A replica's own bounds admit one entry of any size, so a larger one needs the node's. */

@@ -30,7 +30,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class PartitionRuntime {
   private final int index;
-  private final String nodeId;
   private final Clock clock;
   private final PartitionLoop loop;
   private final Partition partition;
@@ -59,12 +58,7 @@ final class PartitionRuntime {
     this.loop = new PartitionLoop(context, clock, this::runPending, this::handleFailure);
     PartitionPorts ports = createPorts.apply(loop);
     loop.shareLoopWith(ports.providers());
-    this.nodeId = ports.nodeId();
     this.partition = new Partition(index, new MemoryStore(), ports, settings);
-  }
-
-  String getNodeId() {
-    return nodeId;
   }
 
   /** Lets the partition take a leader's changes. Only the first call has an effect. */
@@ -85,6 +79,11 @@ final class PartitionRuntime {
                     ? CompletableFuture.completedFuture(null)
                     : changeQueue.addChanges(changes, clock.getMonotonicNs()))
         .thenCompose(added -> added);
+  }
+
+  /** Whether a follower can advance without its leader. Called on the partition's thread. */
+  boolean isCatchingUp() {
+    return partition.getReplayBytes() > 0 || (changeQueue != null && !changeQueue.isEmpty());
   }
 
   /** Called on the partition's thread. */

@@ -16,9 +16,7 @@ import dev.surety.node.storage.RocksStore;
 import dev.surety.protocol.CommandBatch;
 import dev.surety.protocol.FeatureVersions;
 import dev.surety.protocol.FlushedChanges;
-import dev.surety.raft.ReplicatedLog;
 import io.vertx.core.Vertx;
-import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -48,9 +46,12 @@ class CatchUpTest implements Replica.Observer {
   @AutoClose private final RocksResources resources = new RocksResources(16 << 20);
   private final List<Throwable> failures = new CopyOnWriteArrayList<>();
   private final List<FlushedChanges> changeSets = new ArrayList<>();
-  private volatile String leaderId = "leader";
   private PartitionRuntime runtime;
   private PartitionReplica replica;
+
+  /** The log lets a follower await its leader only while the backlog is small. */
+  private boolean isWaiting;
+
   private long deliveredIndex = SNAPSHOT_INDEX;
 
   @BeforeEach
@@ -79,12 +80,6 @@ class CatchUpTest implements Replica.Observer {
             new LanePriority(),
             this);
     replica.openState();
-    replica.attachLog(
-        (ReplicatedLog)
-            Proxy.newProxyInstance(
-                getClass().getClassLoader(),
-                new Class<?>[] {ReplicatedLog.class},
-                (_, _, _) -> leaderId));
     runLeader();
   }
 
@@ -104,21 +99,13 @@ class CatchUpTest implements Replica.Observer {
 
   @Test
   void aFollowerLeavesEntriesInTheLogUntilLateChangesArrive() throws Exception {
+    isWaiting = true;
     fillDeferredEntries();
     assertThat(deliveredIndex).isLessThan(LAST_INDEX);
 
     changeSets.forEach(changes -> runtime.addChanges(changes).join());
 
     deliverUntilCaughtUp();
-  }
-
-  @Test
-  void anElectedReplicaWaitsForNoChanges() throws Exception {
-    fillDeferredEntries();
-
-    leaderId = "a";
-
-    assertThat(runtime.callTask(_ -> replica.canAcceptEntries()).join()).isTrue();
   }
 
   private void runLeader() {
@@ -156,7 +143,7 @@ class CatchUpTest implements Replica.Observer {
     runtime
         .callTask(
             _ -> {
-              if (deliveredIndex < LAST_INDEX && replica.canAcceptEntries()) {
+              if (deliveredIndex < LAST_INDEX && replica.canAcceptEntries() && !(isWaiting && replica.awaitsLeader())) {
                 replica.onCommitted(++deliveredIndex, ByteBuffer.wrap(ENTRY), null);
               }
               return true;

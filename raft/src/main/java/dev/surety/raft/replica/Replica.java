@@ -259,8 +259,18 @@ public final class Replica implements ReplicatedLog {
   /** Only committed entries count: the others may need {@code message} before they can commit. */
   private boolean exceedsBacklog(RaftMessage message) {
     return message instanceof RaftMessage.Append
-        && storage.log().sumBytes(core.getDeliveredIndex() + 1, core.getLog().getCommitIndex())
-            > (long) BACKLOG_WINDOW_COUNT * windowBytes;
+        && sumUndeliveredBytes() > (long) BACKLOG_WINDOW_COUNT * windowBytes;
+  }
+
+  private long sumUndeliveredBytes() {
+    return storage.log().sumBytes(core.getDeliveredIndex() + 1, core.getLog().getCommitIndex());
+  }
+
+  /** An elected replica needs every entry to lead, and one with a full backlog drops appends. */
+  private boolean canAwaitLeader() {
+    return core.getLeaderId() != null
+        && !core.isLeader()
+        && sumUndeliveredBytes() < (BACKLOG_WINDOW_COUNT - 1L) * windowBytes;
   }
 
   CompletableFuture<DiskReport> answerReportRequest(String senderId, DiskReportRequest request) {
@@ -515,6 +525,7 @@ public final class Replica implements ReplicatedLog {
       return isRunning()
           && writes.getCachedBytes() <= (long) BACKLOG_WINDOW_COUNT * windowBytes
           && listener.canAcceptEntries()
+          && !(listener.awaitsLeader() && canAwaitLeader())
           && listener.tryAdmitEntry(writes.getEntryBytes(core.getDeliveredIndex() + 1));
     }
 
