@@ -149,16 +149,19 @@ class ReplicationTest extends ClusterTestBase {
   void newVoterGetsAFreshSnapshotInsteadOfALongLog() throws Exception {
     cluster.policy = new SnapshotPolicy(8 << 20, Duration.ofHours(1), 1 << 30, 100 << 20);
     cluster.startNode("a", List.of("a"), StartMode.CHECKED);
-    cluster.commitEntries(85, 100_000);
+    while (cluster.getListener("a").savedEntryCount == 0) {
+      cluster.commitEntries(1, 100_000);
+    }
     waitUntil("a snapshot exists", () -> cluster.hasSnapshot("a"));
     cluster.commitEntries(25, 100_000);
+    int entryCount = cluster.acknowledged.size();
     cluster.startNode("b", List.of(), StartMode.CHECKED);
 
     cluster.changeVoters("a", "b");
 
     cluster.verifyReplicas("a", "b");
     assertThat(cluster.getListener("b").loadCount).isPositive();
-    waitUntil("a takes another snapshot", () -> cluster.getListener("a").savedEntryCount == 110);
+    waitUntil("a takes another snapshot", () -> cluster.getListener("a").savedEntryCount == entryCount);
   }
 
   @Test
