@@ -57,6 +57,13 @@ In one storm and 50 s at 9,000 events/s, followers applied 75 MB of entries beca
 
 I had guessed that the change sets alone would do. But with only those, applying still took 12% of the nodes while `growth --seconds 10 --rate 12000` moved its replicas, which led to the last row.
 
+| That scenario, while the replicas move | Applying on followers, CPU s | Append p50, p90, p99, ms | Balanced after, s |
+|---|---|---|---|
+| Change sets only | 20 | 45, 1,586, 3,824 | 16.7 |
+| And a fresh snapshot | 3.5 | 11, 26, 576 | 11.0 |
+
+The new nodes' JVMs are cold there. I did not trace the remaining 3.5 s. They fit 18 replicas that each apply less than 2 MiB. The other rows of the first table were not measured one by one.
+
 Dropping the deferred entries and reading them again from the log was not built: it would slow down every failover.
 
 ## Smaller changes
@@ -90,3 +97,16 @@ The sum has one read and three replicas' memtables, flushes and compaction.
 | | The clock cache, and 32 KiB blocks for records | 11.3 | 5.7 | 41.9 | 420 |
 
 The best gains 6 of an event's 510 µs. It needs a third more disk, and whole filters, of which one miss reads megabytes once the history outgrows the cache. None was kept.
+
+## What stands in the way
+| Share of the nodes | The storm, after these changes | 100 times Balsa, steady, before them |
+|---|---|---|
+| Peer network, log and preallocation | 8.8% | 12.3% |
+| Point reads of RocksDB | 4.0%, nearly all of them states | 6.4%, of which three fifths are heads |
+| Memtables, flushes and compaction | 1.1% | 11% |
+| The write buffer's own lookups and encoding | 3.9% | 3.1% |
+
+- A head's read takes 11 µs of an event loop whatever the options. Reading it on another thread while its entry commits would move that time, but more loops gained nothing on separate machines, so it was not built.
+- With `--state-change whole`, each state still travels to the followers twice, in its entry and in a change set. Network, stores, flushes and compaction are then 18% of the nodes, and the collector 9%.
+- The log writes each segment twice, because it preallocates with zeros (1%, and 1.7% with whole states). Reusing deleted segments would keep erased data on the disk, and begins only after 512 MiB.
+- A lower priority for compactions was not tried. Under a permanent load it would let the sorted runs, and with them the cost of each read, grow fourfold before writes slow down.
