@@ -161,7 +161,8 @@ class ReplicationTest extends ClusterTestBase {
 
     cluster.verifyReplicas("a", "b");
     assertThat(cluster.getListener("b").loadCount).isPositive();
-    waitUntil("a takes another snapshot", () -> cluster.getListener("a").savedEntryCount == entryCount);
+    waitUntil(
+        "a takes another snapshot", () -> cluster.getListener("a").savedEntryCount == entryCount);
   }
 
   @Test

@@ -79,7 +79,7 @@ public final class DeferredEntries {
     if (changes != null && !mustReplay() && changes.getAppliedIndex() > getLastIndex()) {
       return Long.MAX_VALUE;
     }
-    return machine.getMemory().scaleLimit(MAX_DEFERRED_BYTES) / 8 * 7 - deferredBytes;
+    return machine.getMemory().scaleLimit(MAX_DEFERRED_BYTES) / 8 * 7L - deferredBytes;
   }
 
   /** Returns the index of the last entry that is applied or deferred. */

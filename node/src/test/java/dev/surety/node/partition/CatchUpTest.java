@@ -143,7 +143,9 @@ class CatchUpTest implements Replica.Observer {
     runtime
         .callTask(
             _ -> {
-              if (deliveredIndex < LAST_INDEX && replica.canAcceptEntries() && !(isWaiting && replica.awaitsLeader())) {
+              if (deliveredIndex < LAST_INDEX
+                  && replica.canAcceptEntries()
+                  && !(isWaiting && replica.awaitsLeader())) {
                 replica.onCommitted(++deliveredIndex, ByteBuffer.wrap(ENTRY), null);
               }
               return true;

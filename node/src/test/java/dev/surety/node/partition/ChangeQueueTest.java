@@ -92,7 +92,9 @@ class ChangeQueueTest {
   @Test
   void dropsEverythingForAReplicaThatDoesNotAdvance() {
     addChangeSets(1, 6);
-    var _ = queue.addChanges(FlushedChanges.newBuilder().setAppliedIndex(7).build(), ChangeQueue.EXPIRY_NS);
+    var _ =
+        queue.addChanges(
+            FlushedChanges.newBuilder().setAppliedIndex(7).build(), ChangeQueue.EXPIRY_NS);
 
     queue.offerNextChanges(0, ChangeQueue.EXPIRY_NS + 1);
     advanceTo(0);
