@@ -36,7 +36,7 @@ class DeployMutantTest extends MutantTest {
         new Mutant(
             "REBUILD_STARTS_BEFORE_REGISTRATION",
             "core.state.HeadUpdater",
-            "offsets.setStartOffset(stored.getNextOffset());",
+            "offsets.setStartOffset(computeStartOffset(stored, processor, deployment));",
             "",
             Detector.simulate(WRONG_STATE)),
         new Mutant(
