@@ -2,6 +2,7 @@
 """Runs a scenario twice side by side, on 16 cores each, and prints the CPU seconds by thread group.
 
 Usage: compare_node_options.py DISTRIBUTION SCENARIO FIRST_JVM_OPTIONS SECOND_JVM_OPTIONS
+Options are for the nodes, and after a `|` for the workers.
 """
 import json
 import subprocess
@@ -14,7 +15,10 @@ def start_run(index: int, options: str, directory: str) -> subprocess.Popen:
     cores = f"{16 * index}-{16 * index + 15}"
     command = ["taskset", "-c", cores, f"{sys.argv[1]}/bin/surety", "bench", *sys.argv[2].split(), "--data", directory]
     command += ["--port", str(21000 + 1000 * index), "--report", f"{directory}/{index}.json"]
-    return subprocess.Popen([*command, f"--node-java-options=-Dvariant={index} {options}"], stdout=subprocess.DEVNULL)
+    node_options, _, worker_options = options.partition("|")
+    command += [f"--node-java-options=-Dvariant={index} {node_options}"]
+    command += [f"--worker-java-options=-Dvariant={index} {worker_options}"]
+    return subprocess.Popen(command, stdout=subprocess.DEVNULL)
 
 
 def print_report(path: Path) -> None:
@@ -23,7 +27,7 @@ def print_report(path: Path) -> None:
     totals = {kind: round(sum(seconds[name] for name in seconds if kind in name), 1) for kind in ("node", "worker")}
     threads = report["timeline"]["usage"]["until_p90"]["threads"]
     groups = [f"{name[0]}:{name.split(':')[1][:8]}={times['run_s']:.1f}" for name, times in threads.items()
-              if name.startswith(("node", "worker")) and times["run_s"] > 0.3]
+              if name.startswith(("node", "worker")) and times["run_s"] > 0.15]
     print("p99", report["resume_p99_ms"], "violations", report["violations"], totals, *groups)
 
 

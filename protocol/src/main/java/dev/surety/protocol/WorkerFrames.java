@@ -24,19 +24,29 @@ public final class WorkerFrames {
   private volatile boolean hasChecksums;
 
   public static byte[] encodeFrame(MessageLite message, boolean hasChecksum) {
+    byte[] frame = new byte[measureFrame(message, hasChecksum)];
+    writeFrame(message, hasChecksum, frame);
+    return frame;
+  }
+
+  public static int measureFrame(MessageLite message, boolean hasChecksum) {
+    return Integer.BYTES + (hasChecksum ? CHECKSUM_FIELD_BYTES : 0) + message.getSerializedSize();
+  }
+
+  /** Fills the first {@link #measureFrame} bytes of {@code buffer}. */
+  public static void writeFrame(MessageLite message, boolean hasChecksum, byte[] buffer) {
     int size = message.getSerializedSize();
-    int start = Integer.BYTES + (hasChecksum ? CHECKSUM_FIELD_BYTES : 0);
+    int start = measureFrame(message, hasChecksum) - size;
     int length = start - Integer.BYTES + size;
-    ByteBuffer frame = ByteBuffer.allocate(start + size).putInt(length);
+    ByteBuffer frame = ByteBuffer.wrap(buffer).putInt(length);
     try {
-      message.writeTo(CodedOutputStream.newInstance(frame.array(), start, size));
+      message.writeTo(CodedOutputStream.newInstance(buffer, start, size));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
     if (hasChecksum) {
       frame.putShort(CHECKSUM_TAG).putInt(length).putInt(computeChecksum(frame.slice(start, size)));
     }
-    return frame.array();
   }
 
   /** Returns whether the sender uses checksums. Thread-safe. */

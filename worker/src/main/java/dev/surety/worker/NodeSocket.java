@@ -19,7 +19,6 @@ import java.net.Socket;
 import java.net.SocketException;
 import java.net.URI;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -27,12 +26,12 @@ import org.jspecify.annotations.Nullable;
 final class NodeSocket implements AutoCloseable {
   private static final int CONNECT_TIMEOUT_MS = 1000;
   private static final int MAX_RESPONSE_HEAD_BYTES = 16 << 10;
-  private static final int READ_BUFFER_BYTES = 128 << 10;
 
   private final Socket tcpSocket;
   private final DataInputStream input;
   private final OutputStream output;
-  private final byte[] readBuffer = new byte[READ_BUFFER_BYTES];
+  private final FrameBuffer readBuffer = new FrameBuffer();
+  private final FrameBuffer writeBuffer = new FrameBuffer();
   private final WorkerFrames receivedFrames = new WorkerFrames();
   private String nodeId = "";
   private int featureVersion;
@@ -124,16 +123,21 @@ final class NodeSocket implements AutoCloseable {
               + length);
     }
     int startLength = Math.min(length, WorkerFrames.CHECKSUM_FIELD_BYTES);
-    input.readFully(readBuffer, 0, startLength);
-    receivedFrames.verifyLength(length, ByteBuffer.wrap(readBuffer));
-    byte[] bytes = length <= readBuffer.length ? readBuffer : Arrays.copyOf(readBuffer, length);
+    byte[] start = new byte[startLength];
+    input.readFully(start);
+    receivedFrames.verifyLength(length, ByteBuffer.wrap(start));
+    byte[] bytes = readBuffer.getArray(length);
+    System.arraycopy(start, 0, bytes, 0, startLength);
     input.readFully(bytes, startLength, length - startLength);
     return receivedFrames.parseMessage(NodeMessage.parser(), ByteBuffer.wrap(bytes, 0, length));
   }
 
   /** One thread at a time may call this. */
   void writeMessage(WorkerMessage message) throws IOException {
-    output.write(WorkerFrames.encodeFrame(message, /* hasChecksum= */ true));
+    int length = WorkerFrames.measureFrame(message, /* hasChecksum= */ true);
+    byte[] bytes = writeBuffer.getArray(length);
+    WorkerFrames.writeFrame(message, /* hasChecksum= */ true, bytes);
+    output.write(bytes, 0, length);
   }
 
   /** Ends the output without the reset that closing a socket with unread input causes. */
@@ -188,15 +192,16 @@ final class NodeSocket implements AutoCloseable {
   }
 
   private String readResponseHead() throws IOException {
+    byte[] head = readBuffer.getArray(MAX_RESPONSE_HEAD_BYTES);
     int length = 0;
     for (int lastBytes = 0; lastBytes != 0x0d0a0d0a; length++) {
       int nextByte = input.read();
       if (nextByte < 0 || length == MAX_RESPONSE_HEAD_BYTES) {
         throw new IOException("no HTTP response. Check the URL's port, and http against https");
       }
-      readBuffer[length] = (byte) nextByte;
+      head[length] = (byte) nextByte;
       lastBytes = lastBytes << 8 | nextByte;
     }
-    return new String(readBuffer, 0, length, ISO_8859_1);
+    return new String(head, 0, length, ISO_8859_1);
   }
 }

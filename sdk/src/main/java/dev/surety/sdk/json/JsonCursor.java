@@ -31,6 +31,10 @@ final class JsonCursor {
     return position == bytes.length;
   }
 
+  byte[] getBuffer() {
+    return bytes;
+  }
+
   byte[] copyWrittenBytes() {
     return Arrays.copyOf(bytes, position);
   }

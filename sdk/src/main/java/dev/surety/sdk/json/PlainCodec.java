@@ -16,6 +16,7 @@ abstract class PlainCodec {
   private static final int MAX_INPUT_BYTES = 16 << 20;
 
   private static final int BUFFER_BYTES = 16 << 10;
+  private static final int MAX_POOLED_BYTES = 128 << 10;
 
   /** Shared by all threads, of which there can be thousands. A slot is null while it is in use. */
   private static final AtomicReferenceArray<byte @Nullable []> BUFFERS =
@@ -36,7 +37,8 @@ abstract class PlainCodec {
     } catch (Throwable e) {
       return null;
     } finally {
-      BUFFERS.set(slot, buffer);
+      byte[] grown = output.getBuffer();
+      BUFFERS.setRelease(slot, grown.length <= MAX_POOLED_BYTES ? grown : buffer);
     }
   }
 
