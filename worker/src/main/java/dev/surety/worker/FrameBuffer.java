@@ -5,7 +5,8 @@ final class FrameBuffer {
   private static final int MIN_BYTES = 16 << 10;
 
   /** A worker keeps two for each node, so a larger frame gets an array of its own. */
-  private final long maxKeptBytes = Math.max(128 << 10, Math.min(512 << 10, Runtime.getRuntime().maxMemory() / 1000));
+  private final long maxKeptBytes =
+      Math.max(128 << 10, Math.min(512 << 10, Runtime.getRuntime().maxMemory() / 1000));
 
   private byte[] kept = new byte[MIN_BYTES];
 

@@ -102,14 +102,13 @@ final class JsonCursor {
     int start = isNegative ? position + 1 : position;
     int end = start;
     long value = 0;
-    byte next;
-    for (; (next = input[end]) >= '0' && next <= '9'; end++) {
+    for (byte next; end < input.length && (next = input[end]) >= '0' && next <= '9'; end++) {
       value = 10 * value + (next - '0');
     }
     if (end == start
         || end - start > MAX_DIGIT_COUNT
         || (input[start] == '0' && end > position + 1)
-        || (next != ',' && next != '}' && next != ']')) {
+        || !isEndOfScalar(end)) {
       return null;
     }
     position = end;
@@ -124,11 +123,18 @@ final class JsonCursor {
         position += peekByte() == '\\' ? 2 : 1;
       }
     } else {
-      while (peekByte() != ',' && peekByte() != ']' && peekByte() != '}') {
+      while (!isEndOfScalar(position)) {
         position++;
       }
     }
     return Arrays.copyOfRange(bytes, start, position);
+  }
+
+  private boolean isEndOfScalar(int index) {
+    return index == bytes.length
+        || bytes[index] == ','
+        || bytes[index] == '}'
+        || bytes[index] == ']';
   }
 
   void writeByte(char value) {

@@ -6,24 +6,33 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.surety.sdk.json.PlainRecordCodec.Property;
 import java.lang.annotation.Annotation;
+import java.lang.reflect.AnnotatedElement;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Creates a {@link PlainCodec} for records of lossless scalars, lists and such records, if nothing
- * customizes their JSON but property names: Jackson then only writes each accessor's result, and
- * passes what it reads to the canonical constructor.
+ * Creates a {@link PlainCodec} for records of lossless scalars, enums, lists and such records, and
+ * in a state also maps with string keys, if nothing customizes their JSON but property names:
+ * Jackson then only writes each accessor's result, and passes what it reads to the canonical
+ * constructor.
  */
 final class PlainCodecs {
+  /** Jackson would convert any other scalar, which gains nothing if that is the whole state. */
+  private static final Set<Type> ROOT_SCALARS =
+      Set.of(String.class, Long.class, Integer.class, Boolean.class);
+
   private final ObjectMapper mapper;
   private final boolean isState;
 
@@ -50,9 +59,11 @@ final class PlainCodecs {
 
   private @Nullable PlainCodec createRootCodec(Type type) {
     try {
-      return type instanceof Class<?> rawType && !rawType.isRecord()
-          ? null
-          : createCodec(type, Set.of());
+      boolean isSupported =
+          !(type instanceof Class<?> rawType)
+              || rawType.isRecord()
+              || (isState && (rawType.isEnum() || ROOT_SCALARS.contains(type)));
+      return isSupported ? createCodec(type, Set.of()) : null;
     } catch (ReflectiveOperationException e) {
       return null;
     }
@@ -64,8 +75,18 @@ final class PlainCodecs {
       PlainCodec elementCodec = createCodec(generic.getActualTypeArguments()[0], ancestors);
       return elementCodec == null ? null : new PlainListCodec(elementCodec);
     }
+    if (isState
+        && type instanceof ParameterizedType generic
+        && generic.getRawType().equals(Map.class)
+        && generic.getActualTypeArguments()[0].equals(String.class)) {
+      PlainCodec valueCodec = createCodec(generic.getActualTypeArguments()[1], ancestors);
+      return valueCodec == null ? null : new PlainMapCodec(valueCodec);
+    }
     if (!(type instanceof Class<?> rawType)) {
       return null;
+    }
+    if (rawType.isEnum()) {
+      return hasDefaultNames(rawType) ? new PlainEnumCodec(rawType) : null;
     }
     if (ValueKinds.isLosslessScalar(rawType)) {
       return new PlainScalarCodec(rawType, mapper);
@@ -120,6 +141,17 @@ final class PlainCodecs {
     return access == null
         ? null
         : new PlainRecordCodec(access, properties, isState ? null : new PlainTreeCodec(mapper));
+  }
+
+  /** A constant with a body has a class of its own, which can have annotations too. */
+  private static boolean hasDefaultNames(Class<?> type) {
+    List<AnnotatedElement> elements = new ArrayList<>(List.of(type.getDeclaredFields()));
+    elements.addAll(List.of(type.getDeclaredMethods()));
+    elements.addAll(List.of(type.getDeclaredConstructors()));
+    elements.add(type);
+    return Modifier.isFinal(type.getModifiers())
+        && type.getInterfaces().length == 0
+        && elements.stream().allMatch(element -> element.getAnnotations().length == 0);
   }
 
   private static boolean hasDefaultBinding(

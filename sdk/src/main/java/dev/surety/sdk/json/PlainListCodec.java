@@ -15,9 +15,7 @@ final class PlainListCodec extends PlainCodec {
   @Override
   Object writeValue(Object value, JsonCursor output) throws Throwable {
     // The annotations or fields of the user's own list class could matter.
-    if (!isJdkObject(value)) {
-      throw new ClassCastException(value.getClass().getName());
-    }
+    JsonCursor.require(isJdkObject(value));
     Object[] elements = ((List<?>) value).toArray();
     List<@Nullable Object> copy = new ArrayList<>(elements.length);
     output.writeByte('[');

@@ -51,7 +51,7 @@ public final class StateCodec {
     javaType = MAPPER.constructType(type);
     shape = StateShape.classifyType(javaType, MAPPER.getTypeFactory());
     isLossless = isLossless(javaType);
-    plainCodec = isLossless ? null : PlainCodecs.createStateCodec(type, MAPPER);
+    plainCodec = PlainCodecs.createStateCodec(type, MAPPER);
   }
 
   public static StateCodec forType(Type type) {
