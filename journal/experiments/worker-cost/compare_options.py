@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Runs a scenario twice side by side, on 16 cores each, and prints the CPU seconds by thread group.
 
-Usage: compare_node_options.py DISTRIBUTION SCENARIO FIRST_JVM_OPTIONS SECOND_JVM_OPTIONS
-Options are for the nodes, and after a `|` for the workers.
+Usage: compare_options.py DISTRIBUTION SCENARIO FIRST_JVM_OPTIONS SECOND_JVM_OPTIONS
+Options have the form NODE_OPTIONS[|WORKER_OPTIONS[|OTHER_DISTRIBUTION]].
 """
 import json
 import subprocess
@@ -15,7 +15,8 @@ def start_run(index: int, options: str, directory: str) -> subprocess.Popen:
     cores = f"{16 * index}-{16 * index + 15}"
     command = ["taskset", "-c", cores, f"{sys.argv[1]}/bin/surety", "bench", *sys.argv[2].split(), "--data", directory]
     command += ["--port", str(21000 + 1000 * index), "--report", f"{directory}/{index}.json"]
-    node_options, _, worker_options = options.partition("|")
+    node_options, worker_options, distribution = (options + "||").split("|")[:3]
+    command += ["--distribution", distribution or sys.argv[1]]
     command += [f"--node-java-options=-Dvariant={index} {node_options}"]
     command += [f"--worker-java-options=-Dvariant={index} {worker_options}"]
     return subprocess.Popen(command, stdout=subprocess.DEVNULL)
