@@ -8,10 +8,10 @@ After states were converted directly, `Event.dataAs` and the payloads still took
 | Option | Result |
 |---|---|
 | The optimizing compiler in workers | [6 more CPU seconds](production-deploy.md) in a storm. It cannot start later, because the first compiler's code is final |
-| Lambdas instead of method handles, which took about 0.6 s of a storm | Not possible: the SDK has no lookup with full privileges in the processor's class loader |
+| Lambdas instead of method handles, which took about 0.6 s of a storm | Believed impossible, because the SDK has no lookup with full privileges in the processor's class loader. [A generated class](worker-cost.md#records) later replaced the handles |
 | **A direct codec that gives up** | Chosen |
 
-`PlainCodec` handles records of scalars, lists and such records whose only annotation is `@JsonProperty`. On any input that it does not expect, and on any exception, the whole value goes to Jackson.
+`PlainCodec` handles records of scalars, enums, lists and such records whose only annotation is `@JsonProperty`. A state may also be a list, an enum or a common scalar, and have maps with string keys. On any input that it does not expect, and on any exception, the whole value goes to Jackson.
 So it has no error messages and no rules of its own, and a mistake can only be to accept too much. Seeded tests compare it with Jackson on damaged and random JSON.
 
 | | States | Event data and payloads |

@@ -13,7 +13,7 @@ import java.util.concurrent.Semaphore;
  * TLS. Arguments: RUN_COUNT, then DISTRIBUTION=JVM_OPTIONS for each variant. Prints medians.
  */
 public class StormDriver {
-  static final int DELIVERY_COUNT = 17_000, BATCH_SIZE = 100, CREDIT = Integer.getInteger("credit", 4000);
+  static final int DELIVERY_COUNT = Integer.getInteger("count", 17_000), BATCH_SIZE = 100, CREDIT = Integer.getInteger("credit", 4000);
 
   public static void main(String[] arguments) throws Exception {
     List<byte[]> messages = createMessages();
@@ -102,6 +102,10 @@ public class StormDriver {
             .addState(StateEntry.newBuilder().setKey("workspace").setValueJson(ByteString.copyFromUtf8("" + files)))
             .addEvents(DeliveredEvent.newBuilder().setOffset(5).setTimeMs(1L << 40).setEvent(
                 Event.newBuilder().setId("abcdef01.5." + number).setType("workspace.changed").setData(ByteString.copyFromUtf8(data))));
+        if (Boolean.getBoolean("relay")) {
+          delivery.setProcessorId("relay").clearState().addState(StateEntry.newBuilder().setKey("event_count").setValueJson(ByteString.copyFromUtf8("" + number)))
+              .addState(StateEntry.newBuilder().setKey("padding").setValueJson(ByteString.copyFromUtf8('"' + "x".repeat(1024) + '"')));
+        }
         message.addDeliveries(delivery);
       }
       messages.add(encodeMessage(message));
