@@ -41,7 +41,8 @@ When a mistake made every type fall back, the same deliveries cost 8.5 CPU secon
 | Variant | Measured |
 |---|---|
 | One or two compiler threads | The compiler 480 to 353 and 408, but all threads 2,587 and 2,455 against 2,391 and 2,494: code stays interpreted |
-| Less inlining, or five times the thresholds | No gain in the compiler, and slower handlers |
+| Less inlining | No gain in the compiler, and slower handlers |
+| Five times the thresholds | All threads 4,580 against 3,880, before the other changes |
 | `-Xmn192m` | The collector 170 to 90. In two pairs of storms, the workers used 8.2 and 7.9 s against 8.6 and 7.5 |
 | Two carriers (`ActiveProcessorCount=2`) | Scheduling 486 to 289. Not built: a pool that grows under a backlog would grow in a storm, and a fixed one limits handlers that compute |
 

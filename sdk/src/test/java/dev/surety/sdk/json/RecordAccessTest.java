@@ -31,6 +31,7 @@ class RecordAccessTest {
 
   private record Doubled(long value) {
     @Override
+    @SuppressWarnings("UnusedMethod") // The generated class calls it.
     public long value() {
       return 2 * value;
     }
