@@ -15,3 +15,5 @@
 **Test.** `LaterOutputTest.addedTypeRunsNoEarlierEventOfAPause`, `addedTypeRunsTheEventsOfAPauseThatWaitedForAWorker` and `rerunRunsOrListsEachEventOfAPauseWhoseTypeIsAdded`, which fail without the fix. `TrimmedProcessorTest.recordsOfAPauseStayUntilTheResume` fails with only its first half.
 
 **Cost.** An event that is listed as `behind` needs a second rerun after the resume, and an override if another event has had an output by then. A head has one more offset during a pause. A pause that began before feature version 4 has no `pause_offset`, so it stays an absence until the resume.
+
+**Runs.** `ChaosIT` passes, and 1,800 fresh seeds of seven ranges had no violation: 1,500 with pauses and reruns, of which 300 trim, 200 ordinary ones and 100 with an archive.
