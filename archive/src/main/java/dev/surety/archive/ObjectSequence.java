@@ -39,7 +39,7 @@ record ObjectSequence(ArchiveContext context, String prefix) {
     return findEnd(firstSequence, _ -> {});
   }
 
-  /** Also passes on the object at {@code lastSequence}, if the search has read it. */
+  /** Also passes the last object to {@code onLastObject}, if the search has read it. */
   End findEnd(long firstSequence, Consumer<ArchiveObject> onLastObject) throws IOException {
     long sequence = findHighestListed();
     if (sequence < firstSequence) {
