@@ -31,3 +31,41 @@ Each node reports its own rise, so all controllers agree, also one that has just
 
 ## A starved node
 [An earlier attempt](cluster-control.md#real-processes) counted the wall time of preempted tasks, and accused healthy nodes. The run queue's times differ in two ways: they include the wait before a task, and they are compared with the other nodes' as a ratio to the work done.
+
+## Results
+`gray-failure` with faults of 10 s (12 s in the first cell), one run each, and no violation. Each cell has the slowest effect in ms, with the fault on the metadata leader and then on another node.
+The first two columns are from a 32-vCPU Intel machine whose other cores were busy, and the last from a 32-vCPU AMD EPYC machine beside another cluster.
+
+| Fault | Before (`4039806d`) | After | After, on the other machine |
+|---|---|---|---|
+| `cpu_starvation` | 5,731, 2,918 | 3,020, 1,191 | 3,401, 1,400 |
+| `lossy_link` | 1,594, 6,781. No node was found sick | 2,483, 1,459 | 3,079, 1,475 |
+| `provider_refusal` | | | 4,095, 2,288 |
+| `provider_timeout` | | | 3,210, 2,220 |
+
+A starved node was found after about 1.8 s instead of 5.5, and a lossy one after about 3 s. **The goal of 1,000 ms is missed:** each rule waits for a second or more of evidence, so that one burst moves no leader.
+A fault of the metadata leader takes 1 to 2 s more in every row. Presumably that is [the permit issuer's failover](issuer-failover.md), which was not traced. It may also be why the lossy metadata leader took longer after the change than before.
+
+The harness models the lossy link in its proxies, because the machine's kernel has no `netem`. The model has no congestion window. [An earlier model](experiments/lossy-link) made every loss cost a retransmission timeout, which the old rule found.
+On six separate machines under `zone-loss`, real loss of 5% with 50 ms was found in 2.5 s, and no saturated node was accused. The run before the change had two such accusations.
+
+`overload --rate 22000 --seconds 25` moved no leader, at 55,000 outcomes a second. `node-kill` took 316 ms. Six cases of `noisy-neighbor --seconds 10` found no node sick, and the rest were not run.
+
+## After a zone falls silent
+In one run on separate machines, the probed streams resumed with a median of 1.0 s and a p99 of 8.7 to 8.9 s. The same probes take 3.0 s in a deploy, on six nodes instead of four.
+
+| Step | Time | Source |
+|---|---|---|
+| The election | 1.0 s | The nodes' logs |
+| The generator learns the new leaders. It polls a node of the lost zone within 1.1 s, and then waits for its timeout of 2 s | Until 2.1 to 3.1 s | Its source. The appends of the first second took 3.0 to 4.2 s |
+| Each new leader compares its log with the archive, and makes no call until then | About 40 consecutive requests of 50 ms, most for whole objects | Counted from the source. The store served about 57 more reads for each change of leader |
+| Three transfers even out the leaders, and each repeats that comparison | From 2.3, 3.5 and 4.3 s | The nodes' logs |
+| The backlog drains | The rest | Not measured by itself |
+
+The guess was a timeout of 10 s, since three results were near that. None is on this path: a silent worker loses its deliveries after 0.8 s.
+The comparison now takes about 11 consecutive requests, however long the run is. In `node-kill --archive --streams 10000`, `resume_p99_ms` fell from **1,909 to 920** (one run each, on the Intel machine). Its own gain in `zone-loss` was not measured.
+The generator's timeout stays, because it is part of the scenario. The Java client notices a silent node in half a second.
+
+## What remains
+- A node whose host withholds half of its CPU time alternates between sick and healthy, because it has few symptoms without leaders. A silence of over a second also resets its score. The doubling wait and [the penalty](bugs/slow-node-keeps-its-last-leader.md) bound the cost.
+- A send lease that ends on a slow node still counts as a failure for the provider's circuit breaker.

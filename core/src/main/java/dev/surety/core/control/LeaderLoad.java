@@ -21,6 +21,14 @@ public record LeaderLoad(int leaderCount, double busyShare, double commitNs) {
   private static final long SATURATED_COMMIT_NS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final double SATURATED_COMMIT_RATIO = 2;
 
+  private static final long STALLED_COMMIT_NS = TimeUnit.MILLISECONDS.toNanos(120);
+  private static final double STALLED_COMMIT_RATIO = 4;
+
+  /** Whether a leader with {@code commitNs} is worse off than behind the other node's leaders. */
+  static boolean isStalled(double commitNs, double otherCommitNs) {
+    return commitNs >= STALLED_COMMIT_NS && commitNs >= STALLED_COMMIT_RATIO * otherCommitNs;
+  }
+
   /** Whether work queues up on a node with {@code commitNs}, and not on one with the other time. */
   static boolean isSaturated(double commitNs, double otherCommitNs) {
     return commitNs >= SATURATED_COMMIT_NS && commitNs >= SATURATED_COMMIT_RATIO * otherCommitNs;

@@ -38,7 +38,9 @@ final class LeaderPenalty {
     LeaderLoad typical = leading.isEmpty() ? own : LeaderLoad.computeMedians(leading);
     // A node that reports no commits may be slower still.
     boolean comparable = leading.stream().allMatch(load -> load.commitNs() > 0);
-    boolean slow = comparable && isSlow(own, typical);
+    // A node that was slow with several leaders may not even carry its last one.
+    boolean isStalled = penalty > 0 && LeaderLoad.isStalled(own.commitNs(), typical.commitNs());
+    boolean slow = comparable && (isSlow(own, typical) || isStalled);
     // A few intervals without commits show no recovery: a starved node also loses elections.
     if (own.commitNs() > 0 || spareCount >= MIN_SPARE_INTERVAL_COUNT) {
       slowCount = slow ? slowCount + 1 : 0;

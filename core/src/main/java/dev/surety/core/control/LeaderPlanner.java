@@ -247,6 +247,8 @@ final class LeaderPlanner {
       int targetCount = getLoad(targetId) - getPenalty(targetId) + weight;
       return getPenalty(sourceId) > 0
           && targetCount > sourceCount
+          && !LeaderLoad.isStalled(
+              commits.getMeanCommitMs(sourceId) * 1e6, commits.getMeanCommitMs(targetId) * 1e6)
           && loads.getBusyShare(targetId) >= MIN_BOTTLENECK_SHARE
           && MIN_RELIEF_RATIO * loads.getBusyShare(targetId) * targetCount
               > loads.getBusyShare(sourceId) * (targetCount - weight);

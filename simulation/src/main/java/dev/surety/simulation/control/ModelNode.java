@@ -42,6 +42,9 @@ final class ModelNode {
   /** The share of the machine's capacity that one leader's thread can use. */
   double threadShare = 1;
 
+  /** Is added to each commit, as by a host that withholds CPU time between the probes. */
+  int commitDelayMs;
+
   /** In replicas, each of which stores one byte. */
   long diskCapacity = Integer.MAX_VALUE;
 
@@ -125,7 +128,10 @@ final class ModelNode {
           .setBusyNs(
               replica.getBusyNs() + (long) (1e9 * commandCount / (speed * CAPACITY_PER_SECOND)))
           .setCommitCount(replica.getCommitCount() + 1)
-          .setCommitNs(replica.getCommitNs() + (long) (2e6 / Math.max(0.02, 1 - utilization)));
+          .setCommitNs(
+              replica.getCommitNs()
+                  + 1_000_000L * commitDelayMs
+                  + (long) (2e6 / Math.max(0.02, 1 - utilization)));
     }
     if (!led.isEmpty() && fault == NodeFault.PROVIDER_UNREACHABLE) {
       firstFailureMs = firstFailureMs < 0 ? nowMs : firstFailureMs;

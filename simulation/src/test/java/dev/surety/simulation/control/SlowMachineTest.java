@@ -62,6 +62,29 @@ class SlowMachineTest {
     assertThat(slowNode.replicas).hasSizeGreaterThan(replicaCount);
   }
 
+  @Test
+  void slowMachineThatCannotCarryOneLeaderGetsNoneAndIsRarelyTried() {
+    ModelCluster cluster = startCluster(6, 24);
+    cluster.getNode("n0").speed = 0.4;
+    cluster.groups.forEach(group -> group.commandsPerSecond = 5000);
+    cluster.getNode("n0").commitDelayMs = 200;
+
+    assertThat(cluster.runUntil(60, () -> cluster.countLedPartitions("n0") == 0)).isTrue();
+    cluster.transferCount = 0;
+    cluster.runFor(1200);
+    assertThat(cluster.transferCount).isLessThan(15);
+  }
+
+  @Test
+  void onlyLeaderOfANodeWithoutAPenaltyStaysHoweverSlowlyItCommits() {
+    ModelCluster cluster = startCluster(6, 6);
+    cluster.groups.forEach(group -> group.commandsPerSecond = 5000);
+    cluster.getNode("n0").commitDelayMs = 200;
+    cluster.runFor(120);
+
+    assertThat(cluster.transferCount).isZero();
+  }
+
   private static ModelCluster startCluster(int nodeCount, int partitionCount) {
     var cluster = new ModelCluster(1, nodeCount, 0, partitionCount);
     cluster.runFor(60);
