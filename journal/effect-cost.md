@@ -1,6 +1,6 @@
 # What an effect costs the nodes
 
-All figures are of `deploy-production` on 12 cores of a 32-vCPU Intel machine whose other cores were busy. One build used 20 to 28 CPU seconds on the nodes there, depending on the minute.
+Unless another scenario is named, figures are of `deploy-production` on 12 cores of a 32-vCPU Intel machine whose other cores were busy. One build used 20 to 28 CPU seconds on the nodes there, depending on the minute.
 So a small change is judged by its share of the nodes' samples in async-profiler, or by a count. Every checked run had zero violations.
 
 ## Why commits missed their permits
@@ -46,6 +46,17 @@ The shares are of one profile before and one after the first seven rows, so the 
 In one pair of runs, with the patterns fixed in both, those changes took the p99 from 2,634 to 2,340 ms, the median from 2,251 to 1,691, and the nodes from 19.7 to 18.0 CPU seconds.
 
 Later, and each under 0.3% before: a request's path is checked without a stream or a pattern, an unsigned lookup draws no random id, and a call allocates about ten lambdas less. They were not measured again.
+
+## Other scenarios
+One run each, of `4039806d` and of that commit with these changes. The build for `noisy-neighbor` had other changes too.
+
+| Scenario | Before | After |
+|---|---|---|
+| `throughput --keys uniform --rate 20000 --seconds 20`: events for each CPU second | 2,349 | 2,339 |
+| The same: effect p99, ms | 76 | 63 |
+| `noisy-neighbor --neighbors fan_out --seconds 12`: the quiet streams' p99, ms | 210 | 199 |
+
+**So no gain in throughput was shown.** Below saturation commits should already get their permits, and the 2 to 3% that the profile promises there is less than two runs differ on this machine.
 
 ## Lost
 [A queue of their own for the results of workers](experiments/effect-cost/worker-queue.patch), with half of each burst, was to let log entries pass them and so shorten commits. One run each:
