@@ -12,6 +12,7 @@ import dev.surety.protocol.WorkerFrames;
 import dev.surety.protocol.WorkerMessage;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.List;
 
 /** Converts between the worker protocol and messages whose state entries stay encoded. */
 final class LargeStateMessages {
@@ -20,19 +21,20 @@ final class LargeStateMessages {
 
   private LargeStateMessages() {}
 
-  /** Returns a message that a worker parses as {@code delivery} with its whole state. */
-  static NodeMessage.Builder createMessage(Delivery delivery) {
-    ByteString bytes =
-        delivery.toBuilder()
-            .clearEncodedState()
-            .build()
-            .toByteString()
-            .concat(delivery.getEncodedState());
-    var field = UnknownFieldSet.Field.newBuilder().addLengthDelimited(bytes).build();
+  /** Returns a message that a worker parses as {@code deliveries} with their whole states. */
+  static NodeMessage.Builder createMessage(List<Delivery> deliveries) {
+    if (deliveries.stream().allMatch(delivery -> delivery.getEncodedState().isEmpty())) {
+      return NodeMessage.newBuilder().addAllDeliveries(deliveries);
+    }
+    var field = UnknownFieldSet.Field.newBuilder();
+    for (Delivery delivery : deliveries) {
+      ByteString header = delivery.toBuilder().clearEncodedState().build().toByteString();
+      field.addLengthDelimited(header.concat(delivery.getEncodedState()));
+    }
     return NodeMessage.newBuilder()
         .setUnknownFields(
             UnknownFieldSet.newBuilder()
-                .addField(NodeMessage.DELIVERIES_FIELD_NUMBER, field)
+                .addField(NodeMessage.DELIVERIES_FIELD_NUMBER, field.build())
                 .build());
   }
 

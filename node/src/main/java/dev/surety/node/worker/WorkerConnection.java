@@ -31,6 +31,7 @@ import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.netty.handler.flush.FlushConsolidationHandler;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -62,6 +63,9 @@ final class WorkerConnection implements WorkerLink {
 
   /** Smaller messages skip the shared counter while the socket takes them. */
   private static final int MIN_BUDGETED_BYTES = 4 << 10;
+
+  /** A delivery with more encoded entries has a message of its own. */
+  private static final int MAX_BATCHED_STATE_BYTES = 4 << 10;
 
   private static final int MAX_READ_TIMEOUT_MS = 600_000;
 
@@ -166,7 +170,7 @@ final class WorkerConnection implements WorkerLink {
   public void sendDeliveries(List<Delivery> deliveries) {
     int index = 0;
     while (index < deliveries.size()) {
-      NodeMessage.Builder message = NodeMessage.newBuilder();
+      List<Delivery> batch = new ArrayList<>();
       long byteCount = 0;
       while (index < deliveries.size() && byteCount < WorkerProtocol.TARGET_MESSAGE_BYTES) {
         Delivery delivery = deliveries.get(index++);
@@ -175,14 +179,17 @@ final class WorkerConnection implements WorkerLink {
           byteCount += decodeAttributes(decoded) * HeapSizes.ITEM_BYTES;
           delivery = decoded.build();
         }
-        if (delivery.getEncodedState().isEmpty()) {
+        if (delivery.getEncodedState().size() <= MAX_BATCHED_STATE_BYTES) {
           byteCount += delivery.getSerializedSize();
-          message.addDeliveries(delivery);
+          batch.add(delivery);
         } else {
-          writeMessage(LargeStateMessages.createMessage(delivery));
+          writeMessage(LargeStateMessages.createMessage(List.of(delivery)));
         }
       }
-      writeMessage(message);
+      writeMessage(
+          hello.getAcceptsEncodedState()
+              ? NodeMessage.newBuilder().addAllDeliveries(batch)
+              : LargeStateMessages.createMessage(batch));
     }
   }
 

@@ -93,13 +93,15 @@ class LargeStateMessagesTest {
     Delivery.Builder delivery = Delivery.newBuilder().setEpoch(7).addState(ENTRIES.get(1));
     NodeMessage sent =
         LargeStateMessages.createMessage(
-                delivery
-                    .clone()
-                    .setEncodedState(EncodedStateEntries.encodeEntries(ENTRIES))
-                    .build())
+                List.of(
+                    delivery.build(),
+                    delivery
+                        .clone()
+                        .setEncodedState(EncodedStateEntries.encodeEntries(ENTRIES))
+                        .build()))
             .build();
 
     assertThat(NodeMessage.parseFrom(sent.toByteArray()).getDeliveriesList())
-        .containsExactly(delivery.addAllState(ENTRIES).build());
+        .containsExactly(delivery.build(), delivery.addAllState(ENTRIES).build());
   }
 }

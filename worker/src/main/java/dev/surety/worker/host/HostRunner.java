@@ -99,7 +99,7 @@ public final class HostRunner {
     StateCache.Entry cached = cache.takeEntry(host);
     HostState state;
     if (delivery.getStateIncluded()) {
-      state = new HostState(delivery.getStateList());
+      state = new HostState(delivery.getStateList(), delivery.getEncodedState());
     } else {
       state = cached != null && cached.epoch() == delivery.getBaseEpoch() ? cached.state() : null;
     }

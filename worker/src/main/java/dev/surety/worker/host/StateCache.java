@@ -69,7 +69,7 @@ public final class StateCache {
     takeEntry(host);
     long entryBytes = (long) HOST_OVERHEAD_BYTES + host.stream().length();
     if (state != null) {
-      entryBytes += state.getByteCount() + (long) state.getKeys().size() * ENTRY_OVERHEAD_BYTES;
+      entryBytes += state.getByteCount() + (long) state.getMaxEntryCount() * ENTRY_OVERHEAD_BYTES;
     }
     if (entryBytes > budgetBytes) {
       return;
