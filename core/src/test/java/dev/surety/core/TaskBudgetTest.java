@@ -86,7 +86,12 @@ class TaskBudgetTest {
   void readsFewLargeHeadsInEachTaskOfANewLeaderThatLosesItsWorker(int featureVersion) {
     memory.setReplicaCount(12); // The caches hold few heads.
     fixture = createFixture(featureVersion);
-    storeManyKeys(200);
+    if (featureVersion == 3) {
+      storeManyKeys(200);
+    } else { // A head omits most of those keys, and keeps these values.
+      ByteString value = ByteString.copyFromUtf8("1".repeat(1000));
+      storeStates(200, List.of(StateEntry.newBuilder().setKey("n").setValueJson(value).build()));
+    }
     createBacklog(200, "b", "");
     fixture.workerResponds = false;
     fixture.connectsWorker = false;
@@ -109,6 +114,7 @@ class TaskBudgetTest {
 
   @Test
   void boundsTheLargeHeadsThatOneEntryRewrites() {
+    fixture = createFixture(3); // From version 4 on, a head omits most of these keys.
     storeManyKeys(100);
     createBacklog(100, "b", "");
     fixture.entries.clear();
@@ -216,12 +222,17 @@ class TaskBudgetTest {
   }
 
   private void storeManyKeys(int streamCount) {
-    addProcessors(PROCESSOR_COUNT);
     ByteString value = ByteString.copyFromUtf8("1");
-    fixture.stateChanges =
+    storeStates(
+        streamCount,
         IntStream.range(0, KEY_COUNT)
             .mapToObj(id -> StateEntry.newBuilder().setKey("n/" + id).setValueJson(value).build())
-            .toList();
+            .toList());
+  }
+
+  private void storeStates(int streamCount, List<StateEntry> entries) {
+    addProcessors(PROCESSOR_COUNT);
+    fixture.stateChanges = entries;
     for (int index = 0; index < streamCount; index++) {
       fixture.append("s" + index, createEvent("a", "t"));
     }

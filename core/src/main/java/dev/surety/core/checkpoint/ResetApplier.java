@@ -52,8 +52,6 @@ public final class ResetApplier {
           .clearRebuildAtBuildNumber()
           .setKeyScanEndOffset(
               CheckpointPhases.isScanningKeys(checkpoint) ? checkpoint.getPendingEnd() : 0)
-          .clearInlineState()
-          .clearEncodedInlineState()
           .clearSpilledEntryCount()
           .clearStateBytes()
           .clearFailure()
@@ -77,6 +75,9 @@ public final class ResetApplier {
     for (String name : command.getSpilledKeysList()) {
       stream.store.delete(stream.keys.createKey(Table.SPILLED_STATE, processorId, name));
     }
+    if (!command.hasPartialBytes()) {
+      InlineStates.deleteEntries(stream, checkpoint, result);
+    }
     stream.setCheckpoint(result);
     if (result.getRebuildingBuildId() != 0) {
       StateRebuilds.finishRebuild(stream, processorId); // The stream may have no earlier event.
@@ -96,7 +97,7 @@ public final class ResetApplier {
     return Stream.concat(
             command.hasPartialBytes()
                 ? Stream.empty()
-                : InlineStates.listEntries(checkpoint).stream(),
+                : InlineStates.listEntries(stream.state, stream.keys, checkpoint).stream(),
             command.getSpilledKeysList().stream()
                 .flatMap(
                     name ->

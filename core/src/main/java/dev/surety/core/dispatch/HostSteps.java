@@ -111,7 +111,7 @@ final class HostSteps {
       return range.endOffset() - cursor;
     }
     if (includesState) {
-      addState(builder, checkpoint, load, slot);
+      addState(builder, keys, checkpoint, load, slot);
     }
     if (migrates) {
       builder.setMigrateFromStateVersion(checkpoint.getStateVersion());
@@ -135,14 +135,26 @@ final class HostSteps {
             context.getMonotonicNs()),
         load == null ? List.of() : load.getStoredEntries());
     return heapBytes / BYTES_PER_RECORD
+        + (InlineStates.hasSeparateEntries(checkpoint) ? 1 : 0)
         + (load == null ? 0 : checkpoint.getSpilledEntryCount())
         + range.endOffset()
         - cursor;
   }
 
   private void addState(
-      Delivery.Builder delivery, Checkpoint checkpoint, @Nullable StateLoad load, WorkerSlot slot) {
-    delivery.setStateIncluded(true).addAllState(InlineStates.listEntries(checkpoint));
+      Delivery.Builder delivery,
+      StreamKeys keys,
+      Checkpoint checkpoint,
+      @Nullable StateLoad load,
+      WorkerSlot slot) {
+    delivery.setStateIncluded(true);
+    if (slot.worker.acceptsEncodedState()) {
+      delivery
+          .addAllState(checkpoint.getInlineStateList())
+          .setEncodedState(InlineStates.getEncodedEntries(state, keys, checkpoint));
+    } else {
+      delivery.addAllState(InlineStates.listEntries(state, keys, checkpoint));
+    }
     if (load == null) {
       return;
     }
@@ -150,7 +162,7 @@ final class HostSteps {
       load.readPage(state);
     }
     if (slot.worker.acceptsEncodedState() && !load.getEncodedEntries().isEmpty()) {
-      delivery.setEncodedState(load.getEncodedEntries());
+      delivery.setEncodedState(delivery.getEncodedState().concat(load.getEncodedEntries()));
     } else {
       delivery.addAllState(load.getEntries());
     }

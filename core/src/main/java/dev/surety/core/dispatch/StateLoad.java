@@ -57,8 +57,9 @@ public final class StateLoad {
   }
 
   /** Returns the inline entries of {@code checkpoint}, and then the spilled ones read so far. */
-  public ByteString encodeState(Checkpoint checkpoint) {
-    return EncodedStateEntries.encodeEntries(InlineStates.listEntries(checkpoint))
+  public ByteString encodeState(PartitionState state, Checkpoint checkpoint) {
+    return InlineStates.getEncodedEntries(state, keys, checkpoint)
+        .concat(EncodedStateEntries.encodeEntries(checkpoint.getInlineStateList()))
         .concat(encodedEntries)
         .concat(EncodedStateEntries.encodeEntries(entries));
   }

@@ -3,7 +3,7 @@ package dev.surety.core.processor;
 import dev.surety.core.replay.CodeRevision;
 import dev.surety.core.replay.EntryMarks;
 import dev.surety.core.replay.StateWriters;
-import dev.surety.core.state.InlineStates;
+import dev.surety.core.state.InlineChanges;
 import dev.surety.core.state.SpilledValues;
 import dev.surety.core.state.StateHashes;
 import dev.surety.core.state.StateUpdate;
@@ -36,7 +36,7 @@ public final class StateChanges implements StateUpdate {
   private final String processorId;
   private final boolean hadSpilledEntries;
   private final boolean computesHashes;
-  private final Map<String, StateEntry> inlineEntries = new LinkedHashMap<>();
+  private final InlineChanges inlineChanges;
   private final Map<String, SpilledValue> listedValues = new LinkedHashMap<>();
   private final List<StateEntry> changes;
   private final boolean hasSplices;
@@ -48,7 +48,6 @@ public final class StateChanges implements StateUpdate {
   private final BitSet spilledInsertions = new BitSet();
   private final BitSet updatesOfNewerEntries = new BitSet();
 
-  private int inlineBytes;
   private int spilledEntryCount;
   private long stateBytes;
   private long hashDifference;
@@ -77,10 +76,7 @@ public final class StateChanges implements StateUpdate {
     hadSpilledEntries = spilledEntryCount > 0;
     stateBytes = checkpoint.getStateBytes();
     computesHashes = checkpoint.hasRerunStateDifference();
-    for (StateEntry entry : InlineStates.listEntries(checkpoint)) {
-      inlineEntries.put(entry.getKey(), entry);
-      inlineBytes += EntryWriters.measureEntry(entry);
-    }
+    inlineChanges = new InlineChanges(stream, checkpoint);
     for (SpilledValue listed : checkpoint.getSpilledValuesList()) {
       listedValues.put(listed.getKey(), listed);
     }
@@ -117,8 +113,8 @@ public final class StateChanges implements StateUpdate {
       spilledInsertions.stream()
           .forEach(index -> stream.store.insert(createSpilledKey(index), createEntry(index)));
     }
-    InlineStates.encodeEarlierStates(stream, checkpoint);
-    InlineStates.setEntries(stream.state, result, List.copyOf(inlineEntries.values()))
+    inlineChanges.storeInto(result);
+    result
         .clearSpilledValues()
         .addAllSpilledValues(listedValues.values())
         .setSpilledEntryCount(spilledEntryCount)
@@ -171,10 +167,8 @@ public final class StateChanges implements StateUpdate {
       stateBytes -= listed.getEntryBytes();
       return;
     }
-    StateEntry old = inlineEntries.remove(name);
-    if (old != null) {
-      inlineBytes -= EntryWriters.measureEntry(old);
-    } else if (hadSpilledEntries) {
+    StateEntry old = inlineChanges.removeEntry(name);
+    if (old == null && hadSpilledEntries) {
       old = SpilledValues.findEntry(stream.state, stream.keys, checkpoint, name);
       if (old != null) {
         spilledDeletions.set(index);
@@ -198,9 +192,8 @@ public final class StateChanges implements StateUpdate {
     int size = EntryWriters.measureEntry(entry);
     stateBytes += size;
     hashDifference -= computesHashes ? StateHashes.computeHash(entry) : 0;
-    if (inlineBytes + size <= MAX_INLINE_BYTES) {
-      inlineEntries.put(entry.getKey(), createEntry(index));
-      inlineBytes += size;
+    if (inlineChanges.getByteCount() + size <= MAX_INLINE_BYTES) {
+      inlineChanges.addEntry(createEntry(index), size);
     } else {
       spilledInsertions.set(index);
       spilledEntryCount++;

@@ -67,7 +67,7 @@ final class StreamViewReader {
       while (!smallLoad.isComplete()) {
         smallLoad.readPage(state);
       }
-      onResponse.accept(createResponse(keys, request, smallLoad.encodeState(checkpoint)));
+      onResponse.accept(createResponse(keys, request, smallLoad.encodeState(state, checkpoint)));
     } else {
       largeReads.addLast(new Read(keys, request, onResponse));
       if (largeReads.size() == 1) {
@@ -87,7 +87,7 @@ final class StreamViewReader {
 
   private ByteString encodeEntry(StreamKeys keys, Checkpoint checkpoint, String name) {
     return EncodedStateEntries.encodeEntries(
-        InlineStates.listEntries(checkpoint).stream()
+        InlineStates.listEntries(state, keys, checkpoint).stream()
             .filter(entry -> entry.getKey().equals(name))
             .findAny()
             .or(() -> Optional.ofNullable(SpilledValues.findEntry(state, keys, checkpoint, name)))
@@ -161,7 +161,7 @@ final class StreamViewReader {
       load.readPage(state);
     }
     return load.isComplete()
-        ? createResponse(read.keys(), read.request(), load.encodeState(checkpoint))
+        ? createResponse(read.keys(), read.request(), load.encodeState(state, checkpoint))
         : null;
   }
 

@@ -288,9 +288,9 @@ public final class PartitionState {
   public List<StateEntry> getProcessorState(StreamKeys keys, Checkpoint checkpoint) {
     CheckpointPhases.requireMerged(checkpoint);
     if (checkpoint.getSpilledEntryCount() == 0) {
-      return InlineStates.listEntries(checkpoint);
+      return InlineStates.listEntries(this, keys, checkpoint);
     }
-    List<StateEntry> entries = new ArrayList<>(InlineStates.listEntries(checkpoint));
+    List<StateEntry> entries = new ArrayList<>(InlineStates.listEntries(this, keys, checkpoint));
     Key prefix = keys.createKey(Table.SPILLED_STATE, checkpoint.getProcessorId(), "");
     store
         .scanAll(prefix, StateEntry.parser())

@@ -48,6 +48,8 @@ public enum Table {
   ERASURE_IDS('Q', Scope.PARTITION),
   /** Stream to StreamHead. */
   STREAMS('S', Scope.STREAM),
+  /** Stream and processor to a BytesValue with encoded inline entries that the head omits. */
+  INLINE_STATES('5', Scope.STREAM_NAME),
   /** Stream and offset to StreamRecord. */
   RECORDS('R', Scope.STREAM_OFFSET),
   /** Stream and offset to the BytesValue with a large payload that its record omits. */

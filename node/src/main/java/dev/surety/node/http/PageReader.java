@@ -116,9 +116,9 @@ public final class PageReader {
     }
     long maxSpilledCount =
         (long) checkpoint.getSpilledEntryCount() + checkpoint.getUnmergedChanges().getChangeCount();
-    if (maxSpilledCount == 0 && !mayAwaitRebuild) {
+    if (maxSpilledCount == 0 && !mayAwaitRebuild && !InlineStates.hasSeparateEntries(checkpoint)) {
       return CompletableFuture.completedFuture(
-          createState(head, processor, InlineStates.listEntries(checkpoint), key));
+          createState(head, processor, InlineStates.listHeadEntries(checkpoint), key));
     }
     PartitionRequest request = createGetStream(stream, processor.id(), key);
     long stateBytes = checkpoint.getStateBytes() + STATE_ENTRY_OVERHEAD_BYTES * maxSpilledCount;
