@@ -17,3 +17,32 @@ All figures are from a 32-vCPU Intel machine whose other cores were busy. Its sp
 
 A backlog is served in the order of its appends. So the old cache, which evicted its oldest head, evicted exactly the next one to be delivered, and had no hit at all once a partition's backlog exceeded 2,400 heads.
 Now the oldest heads stay, and a head that finds no space is encoded at once, while it is still in the processor's cache.
+
+## Many processors with many keys
+`deploy-processors` has 16 processors with 150 keys each on 3,125 streams. A head had 32 KiB, which each of 16 commits wrote again. Each commit also parsed and encoded its 150 entries, and each delivery did so twice more on the node and once in the worker.
+
+| One run each, with the profiler | `resume_p99_ms` | CPU seconds: nodes | workers |
+|---|---|---|---|
+| Before all changes on this page | 5,304 | 41.8 | 16.8 |
+| With those above and the first three below | 2,869 | 19.5 | 10.0 |
+
+| Change | Before | After | What it costs |
+|---|---|---|---|
+| The entries that changed last stay parsed, and the others stay encoded. A commit of the same keys touches no others, and one of other keys searches their bytes | `StateChanges`: 8.0% of the nodes | Under 0.5% | A stored field |
+| A head with 4 KiB of encoded entries, or 16 KiB of parsed ones, stores further ones under a key of their own | Stores, flushes, compaction and the collector: 19% | 8% at most | A table, and one read for a delivery: 2.9% |
+| Encoded entries reach the Java worker as they are, and it parses those that an event reads | 6.2% of the nodes. Parsing, measuring, indexing and collecting: 37% of the workers | 1.4%, and 21% | A field in the hello. Other workers get ordinary entries, which the node does not parse either |
+| The event stays with its head while any host is behind, and a command for one processor builds no index of the checkpoints | 3.3% of the nodes | Not measured alone | |
+| Short entries are scanned without `CodedInputStream`, whose calls the worker's compiler does not inline | 12% of the workers | Not measured alone | |
+
+[An earlier round](process-budgets.md#inline-state) rejected moving inline state out of the head, because of that read. Now only a head that is full pays it: one or two processors with 2 KiB each keep everything in the head.
+
+| Option | Why it was not built |
+|---|---|
+| A key for each checkpoint | An append marks every processor, so it would read and write 16 keys instead of one |
+| A cache of the separate entries from the delivery to the commit | It would hold 8 MiB a partition in this storm. With the changed keys in the head, the commit does not need them |
+| Reading heads on another thread while their append is replicated | At 6M streams a head is already read once for an event, which is 5% of a node. That would move the cost and add a wake-up |
+
+**What failed.** The new table first had the tag `v`. A purge stores the end of the last table that it has visited, so entries of version 3 got another result, which `PinnedLogTest` showed. A table that is keyed by stream needs a tag below `u`.
+
+## What stands in the way
+In `deploy-production`, what is left of this path is 14% of the nodes: reading a spilled state 1.9%, heads 1.9%, validating JSON 1.5%, encoding deliveries 0.8%, the event id's read 0.6%, and parts under 0.5%. The first is one point read for each stream with over 2 KiB.

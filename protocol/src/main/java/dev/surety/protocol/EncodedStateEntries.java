@@ -6,10 +6,10 @@ import com.google.protobuf.WireFormat;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.AbstractList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.RandomAccess;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +17,19 @@ import org.jspecify.annotations.Nullable;
  * state can have millions, and a parsed one takes ten times its size.
  */
 public final class EncodedStateEntries extends AbstractList<StateEntry> implements RandomAccess {
+  private static final int INITIAL_CAPACITY = 64;
+  private static final int TAG_TYPE_BITS = 3;
+  private static final int KEY_TAG =
+      StateEntry.KEY_FIELD_NUMBER << TAG_TYPE_BITS | WireFormat.WIRETYPE_LENGTH_DELIMITED;
+  private static final int VALUE_TAG =
+      StateEntry.VALUE_JSON_FIELD_NUMBER << TAG_TYPE_BITS | WireFormat.WIRETYPE_LENGTH_DELIMITED;
+
+  /** The tags and lengths of a short entry's key and value. */
+  private static final int SHORT_FIELD_BYTES = 4;
+
+  /** A short entry's length, and its key's tag and length. */
+  private static final int SHORT_KEY_OFFSET = 3;
+
   private final byte[] bytes;
 
   /** Where the length of each entry starts. */
@@ -28,16 +41,28 @@ public final class EncodedStateEntries extends AbstractList<StateEntry> implemen
   /** Throws {@link InvalidInputException} for a malformed encoding, as {@link #get} does. */
   public EncodedStateEntries(ByteString encoded) {
     bytes = encoded.toByteArray();
-    IntStream.Builder found = IntStream.builder();
+    int[] found = new int[INITIAL_CAPACITY];
+    int count = 0;
     try {
-      for (CodedInputStream input = CodedInputStream.newInstance(bytes); input.readTag() != 0; ) {
-        found.add(input.getTotalBytesRead());
-        input.skipRawBytes(input.readRawVarint32());
+      for (int start = 0; start < bytes.length; count++) {
+        found = count < found.length ? found : Arrays.copyOf(found, 2 * count);
+        // Most entries have a tag and a length of one byte each.
+        int length = start + 1 < bytes.length ? bytes[start + 1] : -1;
+        if (bytes[start] >= 1 << TAG_TYPE_BITS && length >= 0 && length <= bytes.length - start - 2) {
+          found[count] = start + 1;
+          start += 2 + length;
+        } else {
+          CodedInputStream input = CodedInputStream.newInstance(bytes, start, bytes.length - start);
+          input.readTag();
+          found[count] = start + input.getTotalBytesRead();
+          input.skipRawBytes(input.readRawVarint32());
+          start += input.getTotalBytesRead();
+        }
       }
     } catch (IOException e) {
       throw createMalformed(e);
     }
-    positions = found.build().toArray();
+    positions = Arrays.copyOf(found, count);
   }
 
   /** Returns {@code entries} as the field {@code state} of a Delivery. Results concatenate. */
@@ -106,8 +131,7 @@ public final class EncodedStateEntries extends AbstractList<StateEntry> implemen
       hashes = hashKeys();
       keyHashes = hashes;
     }
-    byte[] keyBytes = key.getBytes(StandardCharsets.UTF_8);
-    int hash = hashBytes(keyBytes, 0, keyBytes.length);
+    int hash = hashKey(key);
     for (int index = 0; index < hashes.length; index++) {
       if (hashes[index] == hash && get(index).getKey().equals(key)) {
         return index;
@@ -119,41 +143,43 @@ public final class EncodedStateEntries extends AbstractList<StateEntry> implemen
   /** Returns the sum of {@link EntryWriters#measureEntry}, for the same kind of entries. */
   public long measureEntries() {
     long byteCount = 0;
-    try {
-      CodedInputStream input = CodedInputStream.newInstance(bytes);
-      for (int index = 0; index < positions.length; index++) {
-        input.skipRawBytes(positions[index] - input.getTotalBytesRead());
-        int length = input.readRawVarint32();
-        int end = input.getTotalBytesRead() + length;
-        // The key and the value come first, and only a few old entries have further fields.
-        for (int count = 0; count < 2 && input.getTotalBytesRead() < end; count++) {
-          input.skipField(input.readTag());
-        }
-        byteCount +=
-            input.getTotalBytesRead() == end ? length : EntryWriters.measureEntry(get(index));
-      }
-    } catch (IOException e) {
-      throw createMalformed(e);
+    for (int index = 0; index < positions.length; index++) {
+      int position = positions[index];
+      byteCount += isShortEntry(position) ? bytes[position] : EntryWriters.measureEntry(get(index));
     }
     return byteCount;
   }
 
   private int[] hashKeys() {
     int[] hashes = new int[positions.length];
-    try {
-      CodedInputStream input = CodedInputStream.newInstance(bytes);
-      for (int index = 0; index < hashes.length; index++) {
-        input.skipRawBytes(positions[index] - input.getTotalBytesRead());
-        if (input.readRawVarint32() > 0
-            && WireFormat.getTagFieldNumber(input.readTag()) == StateEntry.KEY_FIELD_NUMBER) {
-          int length = input.readRawVarint32();
-          hashes[index] = hashBytes(bytes, input.getTotalBytesRead(), length);
-        }
-      }
-    } catch (IOException e) {
-      throw createMalformed(e);
+    for (int index = 0; index < hashes.length; index++) {
+      int position = positions[index];
+      hashes[index] =
+          isShortEntry(position)
+              ? hashBytes(bytes, position + SHORT_KEY_OFFSET, bytes[position + 2])
+              : hashKey(get(index).getKey());
     }
     return hashes;
+  }
+
+  /** Whether the entry has only a key and a value, and each of its lengths takes one byte. */
+  private boolean isShortEntry(int position) {
+    int length = bytes[position];
+    if (length < SHORT_FIELD_BYTES || bytes[position + 1] != KEY_TAG) {
+      return false;
+    }
+    int keyLength = bytes[position + 2];
+    int valueLength = length - SHORT_FIELD_BYTES - keyLength;
+    int valuePosition = position + SHORT_KEY_OFFSET + keyLength;
+    return keyLength >= 0
+        && valueLength >= 0
+        && bytes[valuePosition] == VALUE_TAG
+        && bytes[valuePosition + 1] == valueLength;
+  }
+
+  private static int hashKey(String key) {
+    byte[] keyBytes = key.getBytes(StandardCharsets.UTF_8);
+    return hashBytes(keyBytes, 0, keyBytes.length);
   }
 
   private static int hashBytes(byte[] bytes, int start, int length) {

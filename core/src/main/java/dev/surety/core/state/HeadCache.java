@@ -48,6 +48,11 @@ final class HeadCache {
     final StreamKeys keys;
     StreamHead head = StreamHead.getDefaultInstance();
     @Nullable StreamRecord newestRecord;
+
+    /** The last event that was read while the stream was behind. Each of its hosts reads it twice. */
+    @Nullable StreamRecord pendingRecord;
+
+    long pendingOffset;
     int byteCount;
 
     /** {@link #head} after the deploys since it was written, for {@link #updateVersion}. */
@@ -162,19 +167,23 @@ final class HeadCache {
   /** Returns null unless the stored record at {@code offset} is cached. */
   @Nullable StreamRecord findRecord(StreamKeys keys, long offset) {
     ParsedHead parsed = findParsedHead(keys.getStream());
-    return parsed != null && offset == parsed.head.getNextOffset() - 1 ? parsed.newestRecord : null;
+    if (parsed == null) {
+      return null;
+    }
+    if (parsed.pendingRecord != null && offset == parsed.pendingOffset) {
+      return parsed.pendingRecord;
+    }
+    return offset == parsed.head.getNextOffset() - 1 ? parsed.newestRecord : null;
   }
 
   /** Keeps {@code record}, the stored one at {@code offset}, if a commit is about to read it. */
   void offerRecord(StreamKeys keys, long offset, StreamRecord record) {
     ParsedHead parsed = findParsedHead(keys.getStream());
-    if (parsed != null
-        && parsed.head.getBehind()
-        && offset == parsed.head.getNextOffset() - 1
-        && isSmall(record)) {
+    if (parsed != null && parsed.head.getBehind() && record.hasEvent() && isSmall(record)) {
       parsed.overflowed = false;
-      parsed.newestRecord = record;
-      addBytes(parsed, estimateBytes(record));
+      addBytes(parsed, estimateBytes(record) - estimateBytes(parsed.pendingRecord));
+      parsed.pendingRecord = record;
+      parsed.pendingOffset = offset;
       evictExcessHeads();
     }
   }
@@ -183,6 +192,7 @@ final class HeadCache {
     ParsedHead parsed = findParsedHead(keys.getStream());
     if (parsed != null) {
       parsed.newestRecord = null;
+      parsed.pendingRecord = null;
     }
   }
 
@@ -242,7 +252,8 @@ final class HeadCache {
     addBytes(parsed, -parsed.byteCount);
     parsed.head = head;
     parsed.updatedHead = null;
-    int byteCount = estimateParsedBytes(head);
+    parsed.pendingRecord = head.getBehind() ? parsed.pendingRecord : null;
+    int byteCount = estimateParsedBytes(head) + estimateBytes(parsed.pendingRecord);
     // In a burst, the heads need the space, and a record would be promoted before its next read.
     if (record != null && parsedBytes < maxBytes / 2 && !isIdle(head) && isSmall(record)) {
       parsed.newestRecord = record;
@@ -276,8 +287,8 @@ final class HeadCache {
     }
   }
 
-  private static int estimateBytes(StreamRecord record) {
-    return PARSED_OVERHEAD_BYTES + record.getSerializedSize();
+  private static int estimateBytes(@Nullable StreamRecord record) {
+    return record == null ? 0 : PARSED_OVERHEAD_BYTES + record.getSerializedSize();
   }
 
   private static int estimateParsedBytes(StreamHead head) {
@@ -316,6 +327,7 @@ final class HeadCache {
     writeIfDirty(parsed);
     addBytes(parsed, -parsed.byteCount);
     parsed.updatedHead = null;
+    parsed.pendingRecord = null;
     parsed.queued = false;
     parsed.head = StreamHead.getDefaultInstance(); // It can still be in idleHeads.
   }

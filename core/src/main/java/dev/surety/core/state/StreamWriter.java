@@ -31,6 +31,9 @@ public final class StreamWriter {
   /** A search for each event and processor would be quadratic in the number of processors. */
   private static final int MAX_SEARCHED_CHECKPOINT_COUNT = 8;
 
+  /** A command that concerns so few processors does not repay an index of their checkpoints. */
+  private static final int MAX_SEARCH_COUNT = 2;
+
   public final PartitionState state;
   public final BufferedStore store;
   public final StreamKeys keys;
@@ -43,6 +46,8 @@ public final class StreamWriter {
   private StreamHead.@Nullable Builder head;
   private @Nullable Map<String, Integer> checkpointIndexes;
   private @Nullable StreamRecord newestRecord;
+  private int searchCount;
+  private int lastCheckpointIndex = -1;
   private boolean changed;
 
   public StreamWriter(PartitionState state, String stream, StateObserver observer, long nowMs) {
@@ -393,8 +398,13 @@ public final class StreamWriter {
 
   private int findCheckpointIndex(String processorId) {
     int count = getHead().getCheckpointsCount();
-    if (count <= MAX_SEARCHED_CHECKPOINT_COUNT) {
-      return HeadUpdater.findCheckpointIndex(getHead(), processorId);
+    if (lastCheckpointIndex >= 0
+        && getHead().getCheckpoints(lastCheckpointIndex).getProcessorId().equals(processorId)) {
+      return lastCheckpointIndex;
+    }
+    if (count <= MAX_SEARCHED_CHECKPOINT_COUNT || ++searchCount <= MAX_SEARCH_COUNT) {
+      lastCheckpointIndex = HeadUpdater.findCheckpointIndex(getHead(), processorId);
+      return lastCheckpointIndex;
     }
     if (checkpointIndexes == null) {
       checkpointIndexes = new HashMap<>();

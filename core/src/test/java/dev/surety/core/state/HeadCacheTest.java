@@ -7,6 +7,10 @@ import dev.surety.core.obligation.ObligationRecovery;
 import dev.surety.core.store.BufferedStore;
 import dev.surety.core.store.MemoryStore;
 import dev.surety.protocol.Checkpoint;
+import dev.surety.protocol.ClusterConfiguration;
+import dev.surety.protocol.Event;
+import dev.surety.protocol.PartitionHeader;
+import dev.surety.protocol.ProcessorDefinition;
 import dev.surety.protocol.StreamHead;
 import dev.surety.protocol.StreamRecord;
 import java.util.ArrayList;
@@ -18,10 +22,13 @@ import java.util.function.UnaryOperator;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HeadCacheTest {
-  @Test
-  void cachedRecordIsAlwaysTheStoredOne() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void cachedRecordIsAlwaysTheStoredOne(boolean isBehind) {
     var random = new SplittableRandom(1);
     var state =
         new PartitionState(
@@ -29,12 +36,20 @@ class HeadCacheTest {
             1,
             PartitionMemory.createUnlimited(),
             ObligationRecovery::accountForRecovery);
+    if (isBehind) { // The processor never commits.
+      var processor = ProcessorDefinition.newBuilder().setId("main");
+      state.setHeader(
+          PartitionHeader.newBuilder()
+              .setConfiguration(ClusterConfiguration.newBuilder().addProcessors(processor))
+              .build());
+    }
     List<StreamRecord> expectedRecords = new ArrayList<>();
     for (long step = 1; step <= 2_000; step++) {
       var stream = new StreamWriter(state, "stream", StateObserver.NONE, step);
       stream.addOpenObligationCount(1); // The head of an idle stream has no record.
       for (int count = random.nextInt(4); count > 0; count--) {
-        StreamRecord record = stream.createRecord(random.nextInt(1000)).build();
+        StreamRecord record =
+            stream.createRecord(random.nextInt(1000)).setEvent(Event.getDefaultInstance()).build();
         int offset = expectedRecords.size() - random.nextInt(3);
         if (offset == expectedRecords.size()) {
           stream.appendRecord(record);
@@ -46,12 +61,19 @@ class HeadCacheTest {
         assertNewestRecords(state, expectedRecords);
       }
       stream.finish();
+      assertThat(state.getHead(stream.keys).getBehind())
+          .isEqualTo(isBehind && !expectedRecords.isEmpty());
       assertNewestRecords(state, expectedRecords);
     }
   }
 
   private static void assertNewestRecords(PartitionState state, List<StreamRecord> expected) {
-    for (int offset = Math.max(0, expected.size() - 4); offset < expected.size(); offset++) {
+    // The last read of one call stays cached, and is the first read of the next call.
+    for (int distance : List.of(2, 4, 3, 1, 2)) {
+      int offset = expected.size() - distance;
+      if (offset < 0) {
+        continue;
+      }
       assertThat(state.log.findStoredRecord(new StreamKeys("stream"), offset))
           .isEqualTo(expected.get(offset));
     }
