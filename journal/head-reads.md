@@ -23,16 +23,20 @@ Now the oldest heads stay, and a head that finds no space is encoded at once, wh
 
 | One run each, with the profiler | `resume_p99_ms` | CPU seconds: nodes | workers |
 |---|---|---|---|
+| Release 0.4.0, without the profiler. The run was stopped before the checker's verdict | 169,115 | | |
 | Before all changes on this page | 5,304 | 41.8 | 16.8 |
 | With those above and the first three below | 2,869 | 19.5 | 10.0 |
+| With all | 1,890 | 12.1 | 6.8 |
+
+The last two rows differ mostly by the machine: the mock providers did the same work in 3.5, 2.5 and 1.7 CPU seconds. Relative to them, the nodes used 11.9, 7.8 and 7.1 times as much.
 
 | Change | Before | After | What it costs |
 |---|---|---|---|
-| The entries that changed last stay parsed, and the others stay encoded. A commit of the same keys touches no others, and one of other keys searches their bytes | `StateChanges`: 8.0% of the nodes | Under 0.5% | A stored field |
-| A head with 4 KiB of encoded entries, or 16 KiB of parsed ones, stores further ones under a key of their own | Stores, flushes, compaction and the collector: 19% | 8% at most | A table, and one read for a delivery: 2.9% |
+| The entries that changed last stay parsed, and the others stay encoded. A commit of the same keys touches no others, and one of other keys searches their bytes | `StateChanges`: 8.2% of the nodes | 0.6% | A stored field |
+| A head with 4 KiB of encoded entries, or 16 KiB of parsed ones, stores further ones under a key of their own | Stores, flushes, compaction and the collector: 23% | 13% | A table, and one read for a delivery: 2.9% |
 | Encoded entries reach the Java worker as they are, and it parses those that an event reads | 6.2% of the nodes. Parsing, measuring, indexing and collecting: 37% of the workers | 1.4%, and 21% | A field in the hello. Other workers get ordinary entries, which the node does not parse either |
-| The event stays with its head while any host is behind, and a command for one processor builds no index of the checkpoints | 3.3% of the nodes | Not measured alone | |
-| Short entries are scanned without `CodedInputStream`, whose calls the worker's compiler does not inline | 12% of the workers | Not measured alone | |
+| The event stays with its head while any host is behind, and a command for one processor builds no index of the checkpoints | 2.4% and 0.9% of the nodes | 2.0% and 0.7%. **Within the noise** | |
+| Short entries are scanned without `CodedInputStream`, whose calls the worker's compiler does not inline | 11.8% of the workers | 3.3% | |
 
 [An earlier round](process-budgets.md#inline-state) rejected moving inline state out of the head, because of that read. Now only a head that is full pays it: one or two processors with 2 KiB each keep everything in the head.
 
@@ -45,4 +49,6 @@ Now the oldest heads stay, and a head that finds no space is encoded at once, wh
 **What failed.** The new table first had the tag `v`. A purge stores the end of the last table that it has visited, so entries of version 3 got another result, which `PinnedLogTest` showed. A table that is keyed by stream needs a tag below `u`.
 
 ## What stands in the way
-In `deploy-production`, what is left of this path is 14% of the nodes: reading a spilled state 1.9%, heads 1.9%, validating JSON 1.5%, encoding deliveries 0.8%, the event id's read 0.6%, and parts under 0.5%. The first is one point read for each stream with over 2 KiB.
+The changes removed about 5% of the nodes' samples in `deploy-production`, which is 1.4 of 27.6 CPU seconds. The aim was 3.
+
+In `deploy-production`, what is left of this path is 15% of the nodes: reading a spilled state 1.9%, heads 1.9%, validating JSON 1.5%, encoding deliveries 0.8%, the event id's read 0.6%, and parts under 0.5%. The first is one point read for each stream with over 2 KiB.

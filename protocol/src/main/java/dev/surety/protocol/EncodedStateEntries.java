@@ -48,7 +48,9 @@ public final class EncodedStateEntries extends AbstractList<StateEntry> implemen
         found = count < found.length ? found : Arrays.copyOf(found, 2 * count);
         // Most entries have a tag and a length of one byte each.
         int length = start + 1 < bytes.length ? bytes[start + 1] : -1;
-        if (bytes[start] >= 1 << TAG_TYPE_BITS && length >= 0 && length <= bytes.length - start - 2) {
+        if (bytes[start] >= 1 << TAG_TYPE_BITS
+            && length >= 0
+            && length <= bytes.length - start - 2) {
           found[count] = start + 1;
           start += 2 + length;
         } else {

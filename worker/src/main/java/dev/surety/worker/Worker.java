@@ -113,7 +113,9 @@ public final class Worker implements AutoCloseable {
 
   private static WorkerHello createHello(HostRunner runner, String id) {
     WorkerHello.Builder hello =
-        runner.createHello(id).toBuilder().setAcceptsEncodedAttributes(true).setAcceptsEncodedState(true);
+        runner.createHello(id).toBuilder()
+            .setAcceptsEncodedAttributes(true)
+            .setAcceptsEncodedState(true);
     for (ProcessorDefinition processor : hello.getProcessorsList()) {
       int maxConcurrency = runner.getProcessor(processor.getId()).maxConcurrency();
       if (maxConcurrency != Integer.MAX_VALUE) {

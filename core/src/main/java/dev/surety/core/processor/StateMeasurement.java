@@ -36,7 +36,8 @@ public final class StateMeasurement {
     this.keys = keys;
     this.checkpoint = checkpoint;
     this.changes = changes;
-    InlineStates.listEntries(state, keys, checkpoint).forEach(entry -> inlineEntries.put(entry.getKey(), entry));
+    InlineStates.listEntries(state, keys, checkpoint)
+        .forEach(entry -> inlineEntries.put(entry.getKey(), entry));
     keyHashes = new long[changes.size()];
     stateBytes = checkpoint.getStateBytes();
   }

@@ -49,7 +49,9 @@ final class HeadCache {
     StreamHead head = StreamHead.getDefaultInstance();
     @Nullable StreamRecord newestRecord;
 
-    /** The last event that was read while the stream was behind. Each of its hosts reads it twice. */
+    /**
+     * The last event that was read while the stream was behind. Each of its hosts reads it twice.
+     */
     @Nullable StreamRecord pendingRecord;
 
     long pendingOffset;

@@ -113,7 +113,9 @@ public final class InlineChanges {
       keptCount = 0;
     }
     List<StateEntry> movedEntries = entries.subList(0, entries.size() - keptCount);
-    result.clearInlineState().addAllInlineState(entries.subList(movedEntries.size(), entries.size()));
+    result
+        .clearInlineState()
+        .addAllInlineState(entries.subList(movedEntries.size(), entries.size()));
     if (!movedEntries.isEmpty() || !removedIndexes.isEmpty()) {
       storeEncodedEntries(result, movedEntries);
     }

@@ -62,7 +62,7 @@ public final class PartitionState {
   private ArchiveState archive = ArchiveState.getDefaultInstance();
   private RetentionState retention = RetentionState.getDefaultInstance();
   private RestorePolicy restorePolicy = new RestorePolicy(0, 0);
-  private final UnaryOperator<StreamHead> headUpdater = head -> HeadUpdater.updateHead(this, head);
+  private final UnaryOperator<StreamHead> headUpdater = this::updateHead;
 
   /** Grows with each change of the configuration or the deployments. */
   private long headerChangeCount;
@@ -254,6 +254,10 @@ public final class PartitionState {
   public StreamHead getHead(StreamKeys keys) {
     long version = headerChangeCount << Integer.SIZE | entryFeatureVersion;
     return heads.getUpdatedHead(keys, version, headUpdater);
+  }
+
+  private StreamHead updateHead(StreamHead stored) {
+    return HeadUpdater.updateHead(this, stored);
   }
 
   /** Returns the cost of all reads of heads so far, in the unit of a leader's WorkBudget. */
