@@ -48,6 +48,9 @@ The last two rows differ mostly by the machine: the mock providers did the same 
 
 **What failed.** The new table first had the tag `v`. A purge stores the end of the last table that it has visited, so entries of version 3 got another result, which `PinnedLogTest` showed. A table that is keyed by stream needs a tag below `u`.
 
+## Memory
+In one pair of `footprint --seconds 15`, a node had 999 MiB and a host 518 bytes, against 1,052 and 589 before. That scenario has no backlog, so it does not reach the new limits.
+
 ## What stands in the way
 The changes removed about 5% of the nodes' samples in `deploy-production`, which is 1.4 of 27.6 CPU seconds. The aim was 3.
 
