@@ -29,6 +29,9 @@ final class LogWriter implements AutoCloseable {
   private static final long SYNC_INTERVAL_NS_PER_BYTE = 1_000;
   private static final long MAX_SYNC_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(6);
 
+  /** A group's writes wait only while another group has had a large one within this time. */
+  private static final long SHARING_RETENTION_NS = TimeUnit.MILLISECONDS.toNanos(50);
+
   /** Runs between two batches, so it sees every earlier write and no later one. */
   interface Task {
     void run() throws IOException;
@@ -50,6 +53,10 @@ final class LogWriter implements AutoCloseable {
 
   /** While the writer waits for more writes, the interval after the last sync at which it stops. */
   private volatile long awaitedIntervalNs;
+
+  // These belong to the writer's thread.
+  private @Nullable GroupLog lastLargeWriteLog;
+  private long sharingEndNs = System.nanoTime();
 
   private boolean isClosed;
   private boolean isRunning = true;
@@ -122,7 +129,7 @@ final class LogWriter implements AutoCloseable {
 
   /** Returns once {@code first} or a queued item needs its fdatasync. */
   private void awaitMoreWrites(Write first) {
-    long intervalNs = getSyncIntervalNs(first);
+    long intervalNs = System.nanoTime() - sharingEndNs < 0 ? getSyncIntervalNs(first) : 0;
     while (System.nanoTime() - lastSync.startNs() < intervalNs) {
       awaitedIntervalNs = intervalNs; // Before the scan, so that no item is missed.
       for (Object item : queue) {
@@ -160,6 +167,7 @@ final class LogWriter implements AutoCloseable {
       size += WriteAheadLog.sumSizes(write.records());
     }
     long startNs = System.nanoTime();
+    writes.forEach(write -> recordSharing(write, startNs));
     lastSync = new Sync(startNs, lastSync.durationNs(), true);
     IOException failure =
         tryRun(
@@ -171,6 +179,13 @@ final class LogWriter implements AutoCloseable {
             });
     lastSync = new Sync(startNs, System.nanoTime() - startNs, false);
     writes.forEach(write -> write.onDone().accept(failure));
+  }
+
+  private void recordSharing(Write write, long nowNs) {
+    if (getSyncIntervalNs(write) > 0 && !write.log().equals(lastLargeWriteLog)) {
+      lastLargeWriteLog = write.log();
+      sharingEndNs = nowNs + SHARING_RETENTION_NS;
+    }
   }
 
   private static @Nullable IOException tryRun(Task task) {
