@@ -23,7 +23,7 @@ public final class EntryPacer {
   private static final int BURST_ENTRY_COUNT = 3;
 
   /** A busy partition leaves this long for each command of its last entry, beyond the first few. */
-  private static final long GAP_NS_PER_COMMAND = 300_000;
+  private static final long GAP_NS_PER_COMMAND = 150_000;
 
   private static final int MAX_GAPLESS_COMMAND_COUNT = 8;
   private static final long MAX_GAP_NS = MILLISECONDS.toNanos(10);

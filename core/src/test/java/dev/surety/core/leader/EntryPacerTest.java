@@ -46,7 +46,7 @@ class EntryPacerTest {
   void onlyALargeEntryIsFollowedByAGap() {
     pacer.recordProposal(8, START_NS);
     assertThat(pacer.getProposalNs(1, START_NS)).isEqualTo(START_NS);
-    pacer.recordProposal(18, START_NS);
+    pacer.recordProposal(28, START_NS);
     assertThat(pacer.getProposalNs(1, START_NS)).isEqualTo(START_NS + MILLISECONDS.toNanos(3));
     pacer.recordProposal(2000, START_NS);
     assertThat(pacer.getProposalNs(1, START_NS)).isEqualTo(START_NS + MILLISECONDS.toNanos(10));
