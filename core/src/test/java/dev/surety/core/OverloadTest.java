@@ -158,6 +158,18 @@ class OverloadTest {
   }
 
   @Test
+  void keepsFewCallsOfABacklogInFlightBesideAppends() {
+    offerAppends(50, 120, () -> grantPermits(0));
+    offerAppends(55, 2, () -> grantPermits(0));
+    int initialEntryCount = fixture.entries.size();
+    fixture.stallsCall = call -> true;
+
+    offerAppends(10, 2, () -> grantPermits(500));
+
+    assertThat(countAttempts(initialEntryCount)).isBetween(400L, 600L);
+  }
+
+  @Test
   void startsAllCallsOfABacklogAtOnceWithoutAppends() {
     offerAppends(50, 120, () -> grantPermits(0));
     runCommits(55);

@@ -21,8 +21,8 @@ final class BacklogGate {
   /** An obligation of this age belongs to a backlog. */
   private static final long MIN_BACKLOG_AGE_MS = 5_000;
 
-  /** A backlog fills the log up to this many commands, queued or in flight, without credit. */
-  private static final int MAX_PENDING_COMMAND_COUNT = 512;
+  /** Without credit, the log's commands and a backlog's calls in flight stay below this sum. */
+  private static final int MAX_PENDING_COUNT = 512;
 
   private static final double CREDIT_PER_OBLIGATION = 1.25;
   private static final double MAX_CREDIT = 512;
@@ -41,7 +41,7 @@ final class BacklogGate {
   private final LeaderContext context;
 
   /** By provider. They take turns. */
-  private final SequencedMap<String, Deque<HeldPermit>> queues = new LinkedHashMap<>();
+  private final SequencedMap<ProviderLanes, Deque<HeldPermit>> queues = new LinkedHashMap<>();
 
   private double credit;
   private boolean isPollScheduled;
@@ -52,7 +52,8 @@ final class BacklogGate {
   }
 
   void recordObligations(int count) {
-    credit = Math.min(MAX_CREDIT, credit + CREDIT_PER_OBLIGATION * count);
+    // Credit from before a backlog would start a burst of calls.
+    credit = queues.isEmpty() ? 0 : Math.min(MAX_CREDIT, credit + CREDIT_PER_OBLIGATION * count);
   }
 
   /**
@@ -60,37 +61,40 @@ final class BacklogGate {
    *
    * @param requestNs the monotonic time at which {@code request} was queued
    */
-  void submitPermit(
-      PermitRequest request, long requestNs, Permit permit, Consumer<Permit> onRelease) {
+  void submitPermit(ProviderLanes provider, PermitRequest request, long requestNs, Permit permit, Consumer<Permit> onRelease) {
     long nowNs = context.getMonotonicNs();
     if (isClosed
         || !isBacklog(request, nowNs - requestNs)
-        || (queues.isEmpty() && hasCapacity(nowNs))) {
+        || (queues.isEmpty() && hasCapacity(provider))) {
       spendCredit();
       onRelease.accept(permit);
       return;
     }
     queues
-        .computeIfAbsent(request.provider(), unused -> new ArrayDeque<>())
+        .computeIfAbsent(provider, unused -> new ArrayDeque<>())
         .addLast(new HeldPermit(permit, onRelease, nowNs + MILLISECONDS.toNanos(MAX_HOLD_MS)));
     schedulePoll();
   }
 
   /** Releases what the log has capacity for. Returns whether {@code maxCount} was the limit. */
   boolean releasePermits(int maxCount) {
-    for (int count = 0; count < maxCount; count++) {
-      if (queues.isEmpty() || !hasCapacity(context.getMonotonicNs())) {
-        return false;
-      }
+    int count = 0;
+    for (int blockedCount = 0; blockedCount < queues.size() && count < maxCount; ) {
       var next = queues.pollFirstEntry();
-      HeldPermit held = next.getValue().removeFirst();
+      HeldPermit held = hasCapacity(next.getKey()) ? next.getValue().removeFirst() : null;
       if (!next.getValue().isEmpty()) {
         queues.putLast(next.getKey(), next.getValue());
       }
-      spendCredit();
-      held.onRelease().accept(held.permit());
+      if (held == null) {
+        blockedCount++;
+      } else {
+        blockedCount = 0;
+        count++;
+        spendCredit();
+        held.onRelease().accept(held.permit());
+      }
     }
-    return true;
+    return count == maxCount;
   }
 
   void close() {
@@ -109,10 +113,10 @@ final class BacklogGate {
         && context.state().getCurrentProvider(request.provider()).getLimit().getConcurrency() == 0;
   }
 
-  private boolean hasCapacity(long nowNs) {
+  private boolean hasCapacity(ProviderLanes provider) {
     return credit >= 1
-        || context.batcher().getPendingCount() < MAX_PENDING_COMMAND_COUNT
-        || context.batcher().getLastAppendNs() < nowNs - APPEND_RETENTION_NS;
+        || context.batcher().getPendingCount() + provider.inFlightCount < MAX_PENDING_COUNT
+        || context.batcher().getLastAppendNs() < context.getMonotonicNs() - APPEND_RETENTION_NS;
   }
 
   private void spendCredit() {

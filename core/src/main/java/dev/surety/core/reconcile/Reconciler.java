@@ -411,7 +411,7 @@ public final class Reconciler {
               .enqueue(
                   request,
                   granted ->
-                      backlog.submitPermit(
+                      backlog.submitPermit(lane.group, 
                           request,
                           requestNs,
                           granted,
