@@ -61,7 +61,12 @@ final class BacklogGate {
    *
    * @param requestNs the monotonic time at which {@code request} was queued
    */
-  void submitPermit(ProviderLanes provider, PermitRequest request, long requestNs, Permit permit, Consumer<Permit> onRelease) {
+  void submitPermit(
+      ProviderLanes provider,
+      PermitRequest request,
+      long requestNs,
+      Permit permit,
+      Consumer<Permit> onRelease) {
     long nowNs = context.getMonotonicNs();
     if (isClosed
         || !isBacklog(request, nowNs - requestNs)

@@ -411,7 +411,8 @@ public final class Reconciler {
               .enqueue(
                   request,
                   granted ->
-                      backlog.submitPermit(lane.group, 
+                      backlog.submitPermit(
+                          lane.group,
                           request,
                           requestNs,
                           granted,
