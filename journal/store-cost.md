@@ -33,16 +33,30 @@ What is removed are the second versions of heads, the index entries and the read
 
 The price: after a leader's crash, its successor applies up to 9 MiB of entries instead of 6, and a busy leader's buffers take up to twice the heap.
 
-## Fewer entries and fdatasync calls
+## Fewer fdatasync calls
 Without change sets, the network and the log still took 10%. That is about 500 µs for each entry, whatever its size: three fdatasync calls, four messages and their wake-ups.
 
 - A write of 2 to 256 KiB waits until 1 µs for each byte, and at most 6 ms, after the start of the previous fdatasync. So the entries of several partitions share one, and their acknowledgements share a frame. A smaller write ends the wait.
-- The gap after a large entry is 300 µs for each command instead of 150. It now binds from 3,300 commands a second on a partition instead of 6,700. A partition of `zone-loss` has about 5,000.
+- It waits only while two groups have had such writes within 50 ms.
 
 | In the storm | Before | After |
 |---|---|---|
 | Log writers: share, CPU seconds | 3.8%, 0.7 | 2.5%, 0.3 |
 | Peer network | 6.6%, 1.0 | 5.3%, 0.7 |
+
+**A longer gap after an entry lost.** That run also had 300 µs for each command instead of 150 (`GAP_NS_PER_COMMAND`), which would bind on a partition of `zone-loss`. Most entries of the storm reach the longest gap either way, and I did not measure its own gain.
+It slowed `hot-stream --seconds 10 --history-events 100000`:
+
+| Milliseconds in each run | `effect_p50_ms` | `effect_p99_ms` | p90 after the catch-up | `catch_up_ms` |
+|---|---|---|---|---|
+| Before | 9.3; 9.2 | 38; 40 | 4.5; 5.1 | 631; 678 |
+| 300 µs, and a lone partition waits for its own previous fdatasync | 12.1 | 50 | 12.6 | 730 |
+| 300 µs | 12.1; 10.4 | 35; 48 | 7.0; 4.0 | 734; 681 |
+| **150 µs** | 8.1; 9.0 | 57; 52 | 3.9; 4.2 | 607; 633 |
+
+The kept variant's p99 is worse in both runs. It covers only the 0.6 s of the catch-up, the builds also differ by a quarter of an hour of other commits, and I did not find the cause.
+
+One pair of `latency --seconds 15` had a median of 2.25 ms against 2.16, and 1.41 cores against 1.31. The workers, which did not change, also used 7% more.
 
 ## Followers that are behind
 In one storm and 50 s at 9,000 events/s, followers applied 75 MB of entries because they overflowed, 8 MB because the leader skipped a change set, and 13 KB because of elections. A new replica applied everything.
