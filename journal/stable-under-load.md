@@ -25,6 +25,10 @@ With the root, that loop has a fixed point. `overload --rate 30000 --seconds 12 
 | | Linear growth | 15,929, 22,935, 23,753 | 10,681, 8,452, 5,163 |
 | The Intel machine | Before | 53,187 | 1,813 |
 | | The root, with overlapping entries of any size | 44,836 | 2,092 |
+| The same, later | Before | 48,412 | 1,979 |
+| | All of this page, and the other changes of the same day | 76,563 | 1,583 |
+
+The last row's gain is presumably that of the other changes, and the kept rules were not measured alone.
 
 With a mean of 50 ms added to each `fdatasync`, and 2,000 appends/s on each of three partitions, linear growth and overlapping entries cut the median append from 164 to 126 ms, and left the p99 at 330. That load is just at the old limit. The kept rule was not measured that way.
 
@@ -57,7 +61,10 @@ A fixed limit alone would let a busy log starve the backlog, so each new obligat
 |---|---|---|---|
 | Before | 279 | 9,243 | 58,222 |
 | A limit on the log's commands only | 224 | 9,576 | 57,130 |
+| The kept rule, and other changes of the same day | 149 | 10,095 | 45,651 |
 
-The first limit gained nothing that this run resolves. By the code, calls that awaited their reply did not count, and credit from the pause started a burst. The kept rule changes both.
+The first limit gained nothing that this run resolves. By the code, calls that awaited their reply did not count, and credit from the pause started a burst. The kept rule changes both. Each run also had 41 to 58 requests without results, of 18,400, whose status the script did not record.
+
+**The connections are not fixed.** Twelve partitions may still have 512 calls each, before new obligations and their credit, and each event loop has its own pool. A lower limit would slow the backlog of a slow provider, so a limit for each origin across a node's loops is the next thing to try.
 
 This machine drains the backlog in 3 s, so it shows the connections, but not the p99 of 5 to 8 s on separate machines. On the AMD machine above, where 12 cores did not even carry the load, the p99 after the resume was 4.5 and 5.3 s before, and 2.9 and 3.3 s with linear growth and no gate.
