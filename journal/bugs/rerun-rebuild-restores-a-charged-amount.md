@@ -11,7 +11,7 @@ Found by the simulation, in seeds 1024000066 and 1024000093, and again by the re
 | Option | Why it lost |
 |---|---|
 | Compare the rebuilt state with the old one | In the test they differ only by the accepted event's own key, and its charge already includes the fee |
-| Compare the rebuild's outputs with the stored ones | It is the only exact test. But workers do not report the outputs of a replay, and the old state is gone when a difference shows. A refusal without a loss needs a second copy of the state |
+| Compare the rebuild's outputs with the stored ones | It would catch this case. But workers do not report the outputs of a replay, and the old state is gone when a difference shows. A refusal without a loss needs a second copy of the state |
 | Count every output since the start of the stream | Nearly every stream would need the override, so operators would pass it for those with a wrong charge too |
 | Exempt a processor that has stored no state | The new code can introduce the pending amount |
 
@@ -19,4 +19,4 @@ Found by the simulation, in seeds 1024000066 and 1024000093, and again by the re
 
 **Cost.** An undo needs `--override earlier_output` for the streams in which a wrong charge was already sent, also for a processor without state. `BadDeployIT`, `BadDeployTest`, one case of `MixedCodeTest` and the audits `ledger` and `lifecycle` pass it now. The page token has one more field.
 
-**What remains.** The events before `--since`, and those of a rebuild for a new `stateVersion`, are replayed on the user's word that both versions do the same work at them. `RerunStateTest.chargesAFeeOnceAfterARebuildByCodeThatAddsItToALaterCharge` shows a false declaration. A node sees neither what a state means nor the outputs of a replay, so its only other choice is to refuse every rebuild of a stream that has had an effect.
+**What remains.** The events before `--since`, and those of a rebuild for a new `stateVersion`, are replayed on the user's word that both versions do the same work at them. `RerunStateTest.chargesAFeeOnceAfterARebuildByCodeThatAddsItToALaterCharge` shows a false declaration. No check can tell every such rebuild from a correct one, and [the conservative checks](../checking-a-rebuild.md) stop documented rebuilds. None was built, so this part is open.

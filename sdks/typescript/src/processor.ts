@@ -66,6 +66,10 @@ export interface Processor {
   readonly timerNames?: readonly string[];
   readonly version?: number;
   readonly stateVersion?: number;
+  /**
+   * `'rebuild'` declares that the state depends only on the events, and that this code leaves no work pending that
+   * earlier code has done.
+   */
   readonly onStateVersionChange?: 'migrate' | 'rebuild';
   /** The most events that one worker runs at once. Default: no limit. */
   readonly maxConcurrency?: number;

@@ -70,6 +70,8 @@ def processor(
         version: The highest version that has a worker gets the events.
         state_version: The format of the state. A higher one requires `on_state_version_change`.
         on_state_version_change: Whether `migrate_state` converts a stored state, or the events rebuild it.
+            `"rebuild"` declares that the state depends only on the events, and that this code leaves no work
+            pending that earlier code has done.
         migrate_state: Converts a state of a lower `state_version`.
         max_concurrency: The most events that one worker runs at once. Default: no limit.
     """

@@ -13,6 +13,9 @@ public enum StateChange {
    * database. Each stream's state is discarded and rebuilt from history, which records no
    * obligation, emits no event and changes no timer. A rerun needs this too.
    *
+   * <p>It also declares that this code leaves no work pending that earlier code has done for the
+   * same events. Otherwise the next event repeats that work, so use {@link #MIGRATE}.
+   *
    * <p>The history begins at the processor's start position. Skipped events stay skipped, and
    * timers that {@link ProcessorSpec#timerNames} omits are left out.
    */
