@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The view of node b, which reaches c. */
 class HealthTrackerTest {
@@ -199,6 +200,38 @@ class HealthTrackerTest {
 
     observeLink(11, /* roundTripMs= */ 1);
     assertThat(tracker.isSteady("b", nowNs)).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "LinkDelays keeps the shortest round trip until a process restarts",
+      withExceptions = AssertionError.class)
+  void nodeWhoseRouteStaysLongerIsHealthyWithinTwentyOneMinutes() {
+    observeLink(10, /* roundTripMs= */ 1);
+    observeLink(21 * 60, /* roundTripMs= */ 31);
+    assertThat(tracker.isSteady("b", nowNs)).isTrue();
+
+    observeLink(3, /* roundTripMs= */ 81);
+    assertThat(tracker.getUnhealthyReasons()).containsOnlyKeys("b");
+  }
+
+  /** Node b commits slowly whenever it leads, and has no symptom without leaders. */
+  @Test
+  @ExpectedToFail(
+      value = "No signal shows the withheld CPU time of a node without leaders",
+      withExceptions = AssertionError.class)
+  void nodeThatStaysStarvedByItsHostRarelyGetsLeadersBack() {
+    int returnCount = 0;
+    while (nowNs < TimeUnit.HOURS.toNanos(1)) {
+      observeFor(1, "a", "a");
+      if (tracker.isSteady("b", nowNs)) {
+        returnCount++;
+        observeCommits(/* stallMsOfB= */ 60, /* otherCommitMs= */ 5);
+      }
+    }
+
+    // A wait that doubles from 5 s allows 10 returns in an hour.
+    assertThat(returnCount).isLessThanOrEqualTo(12);
   }
 
   @Test

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ProviderFaultTest extends SchedulingFixture {
   private static final Reply APPLIED = new Reply(EVIDENCE_KIND_APPLIED, 0.05);
@@ -96,6 +97,34 @@ class ProviderFaultTest extends SchedulingFixture {
     time.runFor(10);
 
     assertThat(states).containsExactly(BreakerState.OPEN);
+  }
+
+  /** NOT_SENT after the start of a permit means that the call had a connection, but no lease. */
+  @Test
+  @ExpectedToFail(
+      value = "GrantedPermit counts each NOT_SENT as a failure of the provider",
+      withExceptions = AssertionError.class)
+  void sendLeasesThatEndOnOneNodeDoNotOpenTheBreaker() {
+    startCluster(3, createProvider(200));
+    var leaseEnded = new Reply(EvidenceKind.EVIDENCE_KIND_NOT_SENT, 0.001);
+    lanes.provider = request -> request.stream().startsWith("backlog") ? leaseEnded : APPLIED;
+    lanes.addBacklog(100, 1);
+    time.runFor(5);
+    assertThat(getStatus(1).breakerState()).isEqualTo(BreakerState.CLOSED);
+
+    Lane healthy = lanes.addLane(1, "healthy");
+    time.runFor(5);
+    assertThat(healthy.getLatencySeconds()).isLessThan(0.5);
+  }
+
+  @Test
+  void failedConnectionsOpenTheBreaker() {
+    startCluster(3, createProvider(200));
+    lanes.failsToConnect = request -> true;
+    lanes.addBacklog(100, 1);
+    time.runFor(5);
+
+    assertThat(getStatus(1).breakerState()).isEqualTo(BreakerState.OPEN);
   }
 
   @Test
