@@ -96,6 +96,7 @@ Each file records one decision: the problem, every option with its numbers, what
 - [Fewer leaders for a slow node](leader-balance.md)
 - [Metadata, routing and placement](metadata-and-placement.md)
 - [One controller, and sick nodes](cluster-control.md)
+- [Saturated or sick](saturated-or-sick.md)
 - [Zones, repair and growth](zones-and-growth.md)
 - [Five replicas](five-replicas.md)
 - [Trusting a disk](disk-trust.md)
@@ -143,6 +144,11 @@ Each file records one decision: the problem, every option with its numbers, what
 - [A node's resident memory](memory.md)
 - [Scale: 3, 6 and 12 machines](scale.md)
 - [100 times Balsa, and the archive's cost](zone-loss.md)
+- [Reading a head and a state once for an event](head-reads.md)
+- [What an effect costs the nodes](effect-cost.md)
+- [The store, the log and the followers under load](store-cost.md)
+- [What the workers and the JVMs cost in a storm](worker-cost.md)
+- [Stable under load](stable-under-load.md)
 - [Breadth: large and unusual inputs](breadth.md)
 
 ## Tests, audits and trials

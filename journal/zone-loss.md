@@ -161,3 +161,19 @@ Four floors are still missed, three of them by a tenth or less. All runs togethe
 ## Release 0.5.0 on separate machines
 **The question:** where do the four survivors of six machines spend their time at 42,000 events/s, and do the changes to admission, repair and leader balance let them hold that rate?
 One 32-core machine cannot answer it, for the reasons above. The smallest cluster is that of the final runs above: six machines with 8 cores, four generators, and one each for the mock providers and the store.
+
+### Steps
+Single runs, which ended before the checker's verdict unless [the final table](figures-of-0-5-0.md#zone-loss) has them. Times are those of one generator. I replaced two machines between runs, after their hosts had withheld 2.7 and 4.3 of 8 cores.
+
+| Build | Append p99: zone phase, second deploy, s | What it showed |
+|---|---|---|
+| `4039806d`, with one slow survivor | 9.3, 18.4 | [The table before the work](where-the-time-goes.md#zone-loss) |
+| The same without a slow survivor. Two survivors had `--threads 8` | 8.4, 8.8 | More loops gain nothing: the four new ones only split the HTTP work, and each loop still waited for a core 0.2 to 0.45 of the time |
+| 0.4.0, without a slow machine | 5.9, 6.9 | It falls behind during the repair, and recovers by itself. **So most of the earlier collapse was steal time** |
+| With [paced repair and the wider window](stable-under-load.md), [fresh snapshots](store-cost.md) and [no false accusations](saturated-or-sick.md) | 3.8, 10.8 | The repair no longer disturbs the load. One node stayed 10 s behind |
+| Also: replicas that one failure elects get different loops | 1.3, 0.6 | The survivors hold the rate. This build also had ten minutes of other changes |
+
+**The shared loop.** I first took the loops' total for the limit, and tried more of them. Samples for each thread then showed that only two of a survivor's four standby loops ever ran. They were assigned in index order, in which the partitions of one lost node alternate with the others'.
+The node that stayed behind had two leaders on one loop, and its appends took 170 ms on average against 40 to 120 on the others. The replicas are now assigned in the order of their preferred leader's zone. A partition still keeps its loop, so two failures or later moves can put two leaders on one.
+
+**Real packet loss.** In the fourth run, one node lost 5% of its packets and delayed the rest by 50 ms. It was reported as sick after 2.5 s, and its leaders were being replaced 0.4 s later. Another node was starved at the same time, so that run's latencies show nothing about the link.

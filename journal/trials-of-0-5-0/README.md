@@ -21,6 +21,6 @@ A find that has been fixed since has a file in [bugs/](../bugs), and [open/](ope
 | Observation | Attempt | Result |
 |---|---|---|
 | A node that loses 5% of its packets keeps its leaders | [A proxy](../experiments/lossy-link) that delays its writes by 50 ms, and holds 5% of them for a retransmission timeout | The script passes on one machine. A proxy does not shrink TCP's congestion window, and the cluster had no load. [Fixed since](../bugs/node-with-a-lossy-link-keeps-its-leaders.md) |
-| Resuming providers with a backlog raises the latency of appends | A backlog beside appends, on a virtual clock | The test passed, and was not kept. Virtual time charges nothing for CPU time |
+| Resuming providers with a backlog raises the latency of appends | A backlog beside appends, on a virtual clock | The test passed, and was not kept. Virtual time charges nothing for CPU time. [Fixed since](../bugs/resumed-backlog-delays-appends.md) |
 | Saturated nodes are accused of not reaching a provider | None since [its first sighting](../zone-loss.md) | [Fixed since](../bugs/saturated-node-loses-its-leaders.md) |
 | One of 1.9 million obligations had no outcome after 45 s | None. Its record was not kept | |
