@@ -72,6 +72,7 @@ Each file records one decision: the problem, every option with its numbers, what
 - [The Python SDK](python-sdk.md)
 - [The platform example](platform-example.md)
 - [When a rerun is safe](later-outputs.md)
+- [Checking a rebuild](checking-a-rebuild.md)
 - [Values and unknown fields in three SDKs](values-in-three-sdks.md)
 
 ## API, clients and operations

@@ -48,3 +48,5 @@ A second reader (a model) wrote none of these changes, and compared each existin
 | `CleanupTest`, `ResolutionTest`, `RetentionTest`, `ImportedTimerTest`, `ArchiveBarrierTest`, `WaitTest`, `StateChecks`, and the other changes of `RerunTest`, `DeployTest` and `RestoreDecisionTest` | Exact expectations or setups for a changed rule |
 | The tests of connectors, JSON, the CLI and upgrades | New cases, or fixtures with new fields. The oversized reply and the refused surrogate each have a replacement |
 | `RestoreProcedure`, `DemoDisaster`, `PlatformCheck` | They follow the manual's new order, and the example's new events |
+
+The audits `lifecycle` and `orders` now take the manual's new step after a restore, `recovery confirm-deploys`. Without it, `lifecycle` reported `unfinished_trim`. No check was changed.

@@ -46,3 +46,4 @@ The authors of the fixes named these from reading. None is reproduced. [The tria
 | Reruns | A discarded timer stays restorable if only a later event's rerun takes over its work. A rebuild that adds to a list of more than about 4,000 elements parks the next build |
 | The scheduler | Nothing bounds the heap of failing scopes, or of the permit issuer. About 131,072 long `Retry-After` pauses stop their provider on the minimum heap |
 | Restores | Sent events that were fulfilled before feature version 4 are not checked. A damaged base manifest prevents an exact restore |
+- Until `recovery confirm-deploys`, a stream that is not trimmed reports `trim_blocker: processor`, although no processor is behind. Only `cluster status` names the step. The audit `lifecycle` showed it.

@@ -122,6 +122,7 @@ class Workload(Operator):
         archive = await self.repeat_request("GET", "/v1/archive")
         self.write_entry("restore", t0=start, stop_time=stop_time, t1=time.time(), archive=archive)
         await self.send_setting("/v1/recovery/confirm", {"declaration": "archive_complete"})
+        await self.send_setting("/v1/recovery/confirm-deploys", {"processors": []})
         await asyncio.gather(*(self.send_setting(f"/v1/providers/{name}/resume") for name in PROVIDERS))
         await self.repeat_appends(archive["restore"])
         self.is_restoring = False

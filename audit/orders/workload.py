@@ -159,6 +159,7 @@ class Workload(FaultInjector):
             self.write_entry("restore", t0=start, t1=time.time())
             await self.require_ready()
         await self.send_setting("/v1/recovery/confirm", {"declaration": "archive_complete"})
+        await self.send_setting("/v1/recovery/confirm-deploys", {"processors": []})
         await asyncio.gather(*(self.send_setting(f"/v1/providers/{name}/resume") for name in self.providers))
         await asyncio.gather(*(self.append_events(stream, list(events)) for stream, events in self.events.items()))
         self.start_faults()
