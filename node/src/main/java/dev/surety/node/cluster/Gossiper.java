@@ -154,7 +154,7 @@ public final class Gossiper {
       view.recordStatus(reply.getStatus());
     }
     if (reply.getOmittedMetadataBytes() == 0) {
-      return adoptMetadata(peerId, reply);
+      return adoptMetadata(peerId, reply.getStatus(), reply);
     }
     Duration timeout =
         FETCH_TIMEOUT.plusSeconds(reply.getOmittedMetadataBytes() / FETCHED_BYTES_PER_SECOND);
@@ -164,11 +164,11 @@ public final class Gossiper {
             running != null && !running.isDone()
                 ? running
                 : CompletableFuture.runAsync(
-                    () -> fetchMetadata(peerId, request, timeout), fetchThread));
+                    () -> fetchMetadata(peerId, reply.getStatus(), request, timeout), fetchThread));
   }
 
   /** Blocks until the metadata of {@code peerId} is adopted, if it is still newer. */
-  private void fetchMetadata(String peerId, Gossip gossip, Duration timeout) {
+  private void fetchMetadata(String peerId, NodeStatus peer, Gossip gossip, Duration timeout) {
     Gossip.Builder request = gossip.toBuilder();
     request.getStatusBuilder().setMetadataVersion(copy.get().getVersion());
     byte[] reply =
@@ -176,10 +176,11 @@ public final class Gossiper {
             .sendRequest(
                 peerId, PeerServices.FETCH_METADATA, request.build().toByteArray(), timeout)
             .join();
-    adoptMetadata(peerId, Messages.parseMessage(Gossip.parser(), reply)).join();
+    adoptMetadata(peerId, peer, Messages.parseMessage(Gossip.parser(), reply)).join();
   }
 
-  private CompletableFuture<Void> adoptMetadata(String peerId, Gossip reply) {
+  /** {@code peer} is the status from the gossip, which the reply to a fetch lacks. */
+  private CompletableFuture<Void> adoptMetadata(String peerId, NodeStatus peer, Gossip reply) {
     ClusterMetadata metadata;
     try {
       metadata = copy.recentVersions.decodeMetadata(reply.getMetadata());
@@ -187,8 +188,7 @@ public final class Gossiper {
       needsWholeMetadata.set(true);
       return CompletableFuture.failedFuture(e);
     }
-    boolean hasOwnCluster =
-        reply.hasMetadata() && isOwnCluster(peerId, metadata, reply.getStatus());
+    boolean hasOwnCluster = reply.hasMetadata() && isOwnCluster(peerId, metadata, peer);
     if (hasOwnCluster && RecoveryHistory.haveDiverged(copy.get(), metadata)) {
       divergedIds.add(peerId);
       copy.checkDivergedPeers(
