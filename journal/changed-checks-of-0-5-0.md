@@ -50,3 +50,28 @@ A second reader (a model) wrote none of these changes, and compared each existin
 | `RestoreProcedure`, `DemoDisaster`, `PlatformCheck` | They follow the manual's new order, and the example's new events |
 
 The audits `lifecycle` and `orders` now take the manual's new step after a restore, `recovery confirm-deploys`. Without it, `lifecycle` reported `unfinished_trim`. No check was changed.
+
+## The checks that changed with the speed work and the last fixes
+
+Another second reader (a model), who wrote none of these changes, compared 4039806d with ef846239. Only the runs that a row names were made.
+
+| Check | Change | Verdict |
+|---|---|---|
+| `TaskBudgetTest.boundsTheLargeHeadsThatOneEntryRewrites` | It ran only at feature version 3, because a head of version 4 omits its 150 keys | Nothing checked the bound in the current format. **Strict again:** it also runs at version 4, with values that stay in the head and the same limit in bytes. The largest entries have 41 commands for heads of 27.6 kB, and 77 for heads of 16.7 kB |
+| Mutants `REMOVED_ACCOUNT_STAYS_STORED` and `PIN_FOLLOWS_A_CHANGED_ACCOUNT` | Their patterns follow the source | They reached only the storage of version 3 and of small changes. **Strict again:** `REMOVED_CHUNK_STAYS_STORED` and `PIN_FOLLOWS_A_LARGE_CHANGE` cover the new forms |
+| Three tests of `OverloadTest` | Their loads or limits rose by the factor 1.41, by which the admission window grows at their commit time. No limit of latency changed | All three fail in their old form. Two expect the former capacity. `keepsTheQueueShortOnceTheBacklogOfADeployHasDrained` exceeds its 1.5 s at the old load of 400 appends a round, with 2.1 s. That is no regression: 4039806d also waits 2.1 to 2.2 s at the same share of its capacity (280), and both wait 1.2 s at the share that the test has always had. **As strict.** No test covers the longer wait of a slight overload |
+| `TaskBudgetTest.readsFewLargeHeads…` | Version 4 stores one large value for each processor | With the old keys it reads no head at all, so the change keeps the test meaningful. As strict |
+| The chaos fault `REENABLE_ARCHIVE` | It disables with `without_store` | The same steps as before, so as strict. No fault run covers the new default, which waits for the store |
+| `ArchiveRestoreTest` and the two scripts of disk images | The expected failure of a disable during an outage is replaced. Four tests and the scripts pass `without_store` | **Looser, by a documented assumption.** The default is now refused until the store has the mark, and a test asserts that. The old case remains under `--without-store`, without a test that is expected to fail |
+| `BadDeployTest`, `BadDeployIT`, `MixedCodeTest`, the audits `ledger` and `lifecycle`, the simulated operators | Reruns also pass `earlier_output` | The former behaviour under the same checks. The first two also assert the refusal |
+| `RerunSimulationTest.chargesNoOrderTwiceThroughAState` | Its seeds moved to 1024500000, with that override | Its limit is the same. The former seeds run the stricter workload without an override in a new test, which requires only one rerun. Stricter together |
+| `SimulatedArchive.checkLease` | It allows 15 s instead of 5 s | Only once the archive has the record from which a restore learns of the long lease. Looser, by that rule |
+| `ProviderReachTest` | A call that is not sent after its permit has started accuses no node | The gateway starts a permit only on an open connection. The refused connection keeps its limit of 2.5 s, and the outage its 60 rounds. As strict |
+| `values__python_bytes_stored_by_0_4_0_park_their_stream` | It accepts an error that names `SURETY_BYTES_ENCODING`, and takes that step | **Looser, by an upgrade step.** The stream still parks if the operator omits the step. The final assertion is unchanged |
+| `recovery__processor_of_lost_deploy_skips_new_events`, `recovery__chain_of_withheld_work_blocks_its_lane_for_a_day`, the restores of the harness and the audits | The operator takes a new step | The assertions are unchanged |
+| The Python and TypeScript tests of identities | The case that expected a lost field now expects a failure | Stricter |
+| `HeadCacheTest`, `StoredAccountsTest`, `HealthTrackerTest`, `SimulatedSnapshots`, the expected failures that now pass | More cases and inputs | Stricter. `StoredAccountsTest` has 70 rounds at version 3 instead of 180, and 110 at version 4 |
+| `EventLoopsTest`, `LargeStateMessagesTest`, `ChangeSenderTest`, `SnapshotLoadTest`, `SendLeaseTest`, `JsonSyntaxTest`, the other mutants | Exact expectations of a changed rule, or a changed signature | As strict |
+| The benchmarks and their checker | `deploy-processors` is new, and `gray-failure` has another fault | The workloads and targets of the other scenarios are unchanged. The added fault changes what a default run of `gray-failure` measures |
+
+The reading of the changes for speed found [one bug](bugs/fetched-metadata-lacks-the-peers-status.md), which loses no data. Its other suspicions are in [the open leads](open-leads.md#leads-after-the-speed-work-of-050).

@@ -47,3 +47,14 @@ The authors of the fixes named these from reading. None is reproduced. [The tria
 | The scheduler | Nothing bounds the heap of failing scopes, or of the permit issuer. About 131,072 long `Retry-After` pauses stop their provider on the minimum heap |
 | Restores | Sent events that were fulfilled before feature version 4 are not checked. A damaged base manifest prevents an exact restore |
 - Until `recovery confirm-deploys`, a stream that is not trimmed reports `trim_blocker: processor`, although no processor is behind. Only `cluster status` names the step. The audit `lifecycle` showed it.
+
+## Leads after the speed work of 0.5.0
+
+A second reader (a model) named these from reading. Only the last one was measured, in virtual time.
+
+| Area | Suspicion |
+|---|---|
+| Erasure | `ChangeQueue` keeps a leader's changes for up to 5 minutes after a replica has stopped or was removed, on the heap and in an unlinked file. No purge waits for that, so they can outlast a finished erasure |
+| Metadata | Fetches run one at a time. A peer that stops between its gossip and the fetch delays every other fetch by 5 s or more, and with it a node's start and `RebuildCheck`. A failed fetch counts as a reply without metadata, as a failed gossip always has |
+| Simulation | No simulated worker link accepts encoded states, and no seed is known to store entries beside the head or to use the long upload lease. Directed tests cover those |
+| Admission | At 5% to 12% over its capacity, a partition lets an append wait up to 2.5 s, while the manual speaks of a second of appends. At 60% over, the longest wait is 1.2 s. The code before the speed work does the same |

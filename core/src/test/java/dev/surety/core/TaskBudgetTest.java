@@ -27,6 +27,7 @@ import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** One task of a leader does a bounded amount of work, however many processors or timers exist. */
@@ -86,12 +87,7 @@ class TaskBudgetTest {
   void readsFewLargeHeadsInEachTaskOfANewLeaderThatLosesItsWorker(int featureVersion) {
     memory.setReplicaCount(12); // The caches hold few heads.
     fixture = createFixture(featureVersion);
-    if (featureVersion == 3) {
-      storeManyKeys(200);
-    } else { // A head omits most of those keys, and keeps these values.
-      ByteString value = ByteString.copyFromUtf8("1".repeat(1000));
-      storeStates(200, List.of(StateEntry.newBuilder().setKey("n").setValueJson(value).build()));
-    }
+    storeLargeHeads(200, featureVersion);
     createBacklog(200, "b", "");
     fixture.workerResponds = false;
     fixture.connectsWorker = false;
@@ -112,10 +108,12 @@ class TaskBudgetTest {
     assertThat(measureLargestTask(() -> headReadCount)).isBetween(1, 400);
   }
 
-  @Test
-  void boundsTheLargeHeadsThatOneEntryRewrites() {
-    fixture = createFixture(3); // From version 4 on, a head omits most of these keys.
-    storeManyKeys(100);
+  /** A head has 27.6 kB in version 3 and 16.7 kB in version 4, so both limits are 1.8 MB. */
+  @ParameterizedTest
+  @CsvSource({"3, 64", "4, 105"})
+  void boundsTheLargeHeadsThatOneEntryRewrites(int featureVersion, int commandLimit) {
+    fixture = createFixture(featureVersion);
+    storeLargeHeads(100, featureVersion);
     createBacklog(100, "b", "");
     fixture.entries.clear();
 
@@ -123,7 +121,7 @@ class TaskBudgetTest {
     fixture.advanceTime(Duration.ofSeconds(1));
 
     assertThat(fixture.deliveries).hasSize(100 * PROCESSOR_COUNT);
-    assertThat(fixture.entries).allMatch(entry -> entry.getCommandsCount() < 64);
+    assertThat(fixture.entries).allMatch(entry -> entry.getCommandsCount() < commandLimit);
   }
 
   @Test
@@ -219,6 +217,16 @@ class TaskBudgetTest {
       fixture.append("s" + index, createEvent(eventId, "t").toBuilder().setData(data).build());
     }
     fixture.deliveries.clear();
+  }
+
+  private void storeLargeHeads(int streamCount, int featureVersion) {
+    if (featureVersion == 3) {
+      storeManyKeys(streamCount);
+    } else { // A head omits most of those keys, and keeps these values.
+      ByteString value = ByteString.copyFromUtf8("1".repeat(1000));
+      storeStates(
+          streamCount, List.of(StateEntry.newBuilder().setKey("n").setValueJson(value).build()));
+    }
   }
 
   private void storeManyKeys(int streamCount) {

@@ -21,6 +21,20 @@ class AccountMutantTest extends MutantTest {
             "Accounts.listChangedNames(next, next)",
             Detector.simulate(WRONG_RESULT)),
         new Mutant(
+            "PIN_FOLLOWS_A_LARGE_CHANGE",
+            "core.state.FormerAccounts",
+            "SortedTables.listChanges(Accounts.getTable(next), Accounts.getTable(old))",
+            "SortedTables.listChanges(Accounts.getTable(next), Accounts.getTable(next))",
+            Detector.runTest(
+                "core.state.StoredAccountsTest#pinnedVersionsKeepTheirAccountsAcrossSmallAndLargeChanges")),
+        new Mutant(
+            "REMOVED_CHUNK_STAYS_STORED",
+            "core.state.StoredAccounts",
+            "store.delete(createChunkKey(provider, old));",
+            "",
+            Detector.runTest(
+                "core.state.StoredAccountsTest#followerAndRestartedReplicaHaveTheLeadersAccountsAcrossAnUpgrade")),
+        new Mutant(
             "REMOVED_ACCOUNT_STAYS_STORED",
             "core.state.StoredAccounts",
             "store.delete(createAccountKey(keys, account));",
