@@ -37,8 +37,8 @@ class RerunMutantTest extends MutantTest {
         new Mutant(
             "ONE_VERSION_RERUNS_TWICE",
             "core.rerun.RerunRules",
-            "mark.getCompletedVersionsList().contains(version)",
-            "false",
+            "if (mark.getCompletedVersionsList().contains(version))",
+            "if (false)",
             simulation),
         new Mutant(
             "RERUN_IGNORES_RESUBMITTED_COPIES",
