@@ -25,7 +25,7 @@ Writing the simulation's processors (`InvoicingProcessors`) showed two more case
 
 That leaves a window. If a request is interrupted, or another version ends the rerun, between those two events, the outcome is delivered. The manual says to repeat the request before the resume. Closing it would take one commit for all events of a stream.
 
-Another processor can use the same window without any interruption, which is an open bug. In seed 1024211225, one of 2,100 of the strict workload, it compensated for the outcome of event 2 just after the rerun had charged at event 1. Event 2 was then skipped as `followed_up`, too late. `LaterOutputTest.laterDeclineIsNotRetriedByAnotherProcessorDuringTheRerun` shows it, and is expected to fail. It cannot happen if such processors stay paused until the rerun has ended. No fix was tried. One has to hold their deliveries at the outcome of a marked event, and wake them when the rerun ends. To omit the outcome instead would lose it if the rerun never reaches its event, and a stale commit alone would repeat the delivery without end while the rerun is parked.
+Another processor could use the same window without any interruption. It now [waits until the rerun has ended](bugs/receiver-repeats-work-during-a-rerun.md).
 
 **The rebuild itself.** In seed 1024000066 of the first version of the workload, the fixed code took a carried amount at another event than the old code had. The rebuilt state then carried it twice, although no rerun recorded anything. The first conclusion was that no rule about reruns can prevent that, and the workload was changed so that its versions agreed. That was wrong: [a refusal does](bugs/rerun-rebuild-restores-a-charged-amount.md).
 

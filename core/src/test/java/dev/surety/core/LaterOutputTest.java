@@ -5,17 +5,22 @@ import static dev.surety.protocol.BulkAction.BULK_ACTION_CANCEL;
 import static dev.surety.protocol.BulkAction.BULK_ACTION_RERUN;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import dev.surety.protocol.BulkAction;
 import dev.surety.protocol.BulkRequest;
 import dev.surety.protocol.ClusterConfiguration;
+import dev.surety.protocol.Delivery;
 import dev.surety.protocol.Event;
 import dev.surety.protocol.EventOutput;
 import dev.surety.protocol.EvidenceKind;
 import dev.surety.protocol.FeatureVersions;
+import dev.surety.protocol.GetStreamRequest;
+import dev.surety.protocol.HostWaitReason;
 import dev.surety.protocol.ListTimersRequest;
 import dev.surety.protocol.OperatorAction;
 import dev.surety.protocol.OperatorRequest;
 import dev.surety.protocol.PartitionRequest;
+import dev.surety.protocol.RerunPosition;
 import dev.surety.protocol.TimerView;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -24,7 +29,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A rerun is refused unless no later output can include the event's work. */
 class LaterOutputTest extends OperatorTestBase {
@@ -174,23 +178,8 @@ class LaterOutputTest extends OperatorTestBase {
 
   /** The fixed code charges at the first event. The receiver retries the second one's charge. */
   @Test
-  @ExpectedToFail(
-      value = "A receiver can act on an outcome between two commits of a rerun",
-      withExceptions = AssertionError.class)
   void laterDeclineIsNotRetriedByAnotherProcessorDuringTheRerun() {
-    addReceiver();
-    fixture.configure(next -> next.addPausedProcessorIds("receiver"));
-    processWithoutOutput("order1");
-    fixture.provider = call -> EvidenceKind.EVIDENCE_KIND_DECLINED;
-    processEvents("order2");
-    fixture.provider = call -> EvidenceKind.EVIDENCE_KIND_APPLIED;
-    code =
-        (event, output) -> {
-          if (event.getId().equals("order1")
-              || event.getData().toStringUtf8().contains("declined")) {
-            output.addObligations(createObligation("charge"));
-          }
-        };
+    declineSecondOrderWhileReceiverIsPaused();
     runAction(BULK_ACTION_RERUN);
     failsEvent = event -> event.getId().equals("order2");
     answerDelivery();
@@ -199,6 +188,73 @@ class LaterOutputTest extends OperatorTestBase {
     runWorker();
 
     assertThat(listCalledTargets()).containsExactly("order2", "charge");
+    var request =
+        PartitionRequest.newBuilder()
+            .setStream(STREAM)
+            .setGetStream(GetStreamRequest.getDefaultInstance());
+    assertThat(fixture.send(request).getStream().getWaitReasonsMap())
+        .containsEntry("receiver", HostWaitReason.HOST_WAIT_REASON_RERUN);
+  }
+
+  @Test
+  void rerunMakesTheDeliveryOfALaterDeclineStale() {
+    declineSecondOrderWhileReceiverIsPaused();
+    fixture.configure(ClusterConfiguration.Builder::clearPausedProcessorIds);
+
+    assertThat(runAction(BULK_ACTION_RERUN)).containsExactly("", "");
+    runWorker();
+
+    assertThat(listCalledTargets()).containsExactly("order2", "charge");
+    assertThat(listActions("skip_rerun")).isEmpty();
+  }
+
+  /** A page ends after the search has passed the second order, and before it reaches the first. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void requestNoticesTheReceiptOfALaterDeclineAfterItsSearch(boolean storesState)
+      throws InvalidProtocolBufferException {
+    declineSecondOrderWhileReceiverIsPaused(
+        IntStream.range(0, 5000).mapToObj(index -> "ignored" + index).toArray(String[]::new));
+    BulkRequest.Builder request = createBulkRequest(BULK_ACTION_RERUN);
+    do {
+      assertThat(sendPage(request).getItemsList()).isEmpty();
+    } while (RerunPosition.parseFrom(request.getPageToken()).getOutputSearch().getStartOffset()
+        > 5000);
+    fixture.configure(ClusterConfiguration.Builder::clearPausedProcessorIds);
+    if (storesState) {
+      stateChanges = BuildTestBase.createCounter(1);
+      processWithoutOutput();
+    } else {
+      runWorker();
+    }
+
+    assertThat(sendPages(request)).startsWith("changed");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void deliversAnOutcomeThatTheRerunHasNotReplaced(boolean removesOwner) {
+    addReceiver();
+    fixture.configure(next -> next.addPausedProcessorIds("receiver"));
+    fixture.provider = call -> EvidenceKind.EVIDENCE_KIND_DECLINED;
+    processEvents("order1");
+    selector.setSinceMs(fixture.getWallMs());
+    processWithoutOutput("order2");
+    code = (event, output) -> {};
+    assertThat(runAction(BULK_ACTION_RERUN)).containsExactly("");
+    List<Delivery> rerunDeliveries = List.copyOf(fixture.deliveries);
+    fixture.deliveries.clear();
+    fixture.configure(ClusterConfiguration.Builder::clearPausedProcessorIds);
+    assertThat(fixture.deliveries).isEmpty();
+
+    if (removesOwner) {
+      fixture.configure(next -> next.addRemovedProcessorIds("main"));
+    } else {
+      fixture.deliveries.addAll(rerunDeliveries);
+    }
+    runWorker();
+
+    assertThat(deliveredIds).filteredOn(id -> id.startsWith("settled-")).hasSize(1);
   }
 
   @Test
@@ -627,6 +683,23 @@ class LaterOutputTest extends OperatorTestBase {
     rebuildReceiver();
 
     assertThat(deliveredIds).singleElement().asString().startsWith("settled-");
+  }
+
+  private void declineSecondOrderWhileReceiverIsPaused(String... intermediateIds) {
+    addReceiver();
+    fixture.configure(next -> next.addPausedProcessorIds("receiver"));
+    processWithoutOutput("order1");
+    processWithoutOutput(intermediateIds);
+    fixture.provider = call -> EvidenceKind.EVIDENCE_KIND_DECLINED;
+    processEvents("order2");
+    fixture.provider = call -> EvidenceKind.EVIDENCE_KIND_APPLIED;
+    code =
+        (event, output) -> {
+          if (event.getId().equals("order1")
+              || event.getData().toStringUtf8().contains("declined")) {
+            output.addObligations(createObligation("charge"));
+          }
+        };
   }
 
   private void pauseMainProcessor() {

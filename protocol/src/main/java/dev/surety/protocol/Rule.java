@@ -59,7 +59,7 @@ public enum Rule {
   IMPORTED_EVENT_COUNTS(2),
   /**
    * A rerun is refused after a later output, and records the output that it discards. No processor
-   * gets an outcome that was replaced before its turn.
+   * gets an outcome that was replaced before its turn, or that a running rerun may replace.
    */
   LATER_OUTPUTS(4),
   /** Every import lists its overdue timers, also one that keeps no timers. */

@@ -15,6 +15,7 @@ import dev.surety.core.replay.RestoreRecords;
 import dev.surety.core.replay.StateWriters;
 import dev.surety.core.rerun.IndirectOutputs;
 import dev.surety.core.rerun.OutputChecks;
+import dev.surety.core.rerun.ReplaceableOutcomes;
 import dev.surety.core.rerun.ReplacedOutcomes;
 import dev.surety.core.rerun.RerunApplier;
 import dev.surety.core.state.AddedTypes;
@@ -62,7 +63,9 @@ public final class CheckpointApplier {
                 commit.getProcessorVersion()))
         || commit.getNewCursor() <= checkpoint.getCursor()
         || commit.getNewCursor() > checkpoint.getPendingEnd()
-        || commit.getNewCursor() > stream.getAbsenceOffset(checkpoint.getProcessorId())) {
+        || commit.getNewCursor() > stream.getAbsenceOffset(checkpoint.getProcessorId())
+        || (stream.state.isApplying(Rule.LATER_OUTPUTS)
+            && ReplaceableOutcomes.conflictsWithRerun(stream, commit))) {
       return CommandResult.STALE;
     }
     stream.state.log.requireRetained(stream.keys, checkpoint.getCursor());
@@ -131,6 +134,7 @@ public final class CheckpointApplier {
     }
     if (stream.state.isApplying(Rule.LATER_OUTPUTS)) {
       OutputChecks.recordFirstRuns(stream, result, firstRunOutputs);
+      ReplaceableOutcomes.recordCommit(stream, result, commit);
     }
     AddedTypes.removePassedRanges(result);
     stream.setCheckpoint(result);

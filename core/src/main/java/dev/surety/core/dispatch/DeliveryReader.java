@@ -5,6 +5,7 @@ import dev.surety.core.processor.RegistrationBounds;
 import dev.surety.core.processor.TimerOwnership;
 import dev.surety.core.record.EventFilter;
 import dev.surety.core.record.RecordEvents;
+import dev.surety.core.rerun.ReplaceableOutcomes;
 import dev.surety.core.rerun.ReplacedOutcomes;
 import dev.surety.core.rerun.RerunSelection;
 import dev.surety.core.state.AddedTypes;
@@ -30,12 +31,19 @@ final class DeliveryReader {
   /** An event that a deploy left unprocessed, of a type that it removed. */
   record UndeclaredEvent(long offset, boolean imported) {}
 
+  /** An outcome that a rerun of the processor {@code ownerId} could replace. */
+  record ReplaceableOutcome(long offset, String ownerId) {}
+
   /**
    * @param endOffset the offset after the last record that was read
+   * @param outcomes the first one of each owner
    * @param blocker why the build cannot get the record at {@code endOffset}, or null
    */
   record Range(
-      long endOffset, List<UndeclaredEvent> undeclaredEvents, @Nullable FailureReason blocker) {
+      long endOffset,
+      List<UndeclaredEvent> undeclaredEvents,
+      List<ReplaceableOutcome> outcomes,
+      @Nullable FailureReason blocker) {
     /** Returns a commit that moves the cursor to {@code newCursor}, which is in this range. */
     Commit.Builder createCommit(long newCursor) {
       Commit.Builder commit = Commit.newBuilder().setNewCursor(newCursor);
@@ -47,6 +55,11 @@ final class DeliveryReader {
               .setImportedCount(events.getImportedCount() + (event.imported() ? 1 : 0))
               .setFirstOffset(undeclaredEvents.getFirst().offset())
               .setLastOffset(event.offset());
+        }
+      }
+      for (ReplaceableOutcome outcome : outcomes) {
+        if (outcome.offset() < newCursor) {
+          commit.addOutcomeOwnerIds(outcome.ownerId());
         }
       }
       return commit;
@@ -84,8 +97,9 @@ final class DeliveryReader {
   }
 
   /**
-   * Adds the next events to {@code delivery}. The range is empty only if it has a blocker. A
-   * rebuild omits the timers that the build excludes, like the types that it does not declare.
+   * Adds the next events to {@code delivery}. The range is empty only if it has a blocker, or
+   * starts at an outcome that waits for the rerun of another processor. A rebuild omits the timers
+   * that the build excludes, like the types that it does not declare.
    */
   static Range readEvents(
       PartitionState state,
@@ -101,6 +115,7 @@ final class DeliveryReader {
     long endOffset =
         Math.min(rerun.getEndOffset(), offset + Math.max(maxEventCount, MAX_RECORD_COUNT));
     List<UndeclaredEvent> undeclaredEvents = new ArrayList<>();
+    List<ReplaceableOutcome> outcomes = new ArrayList<>();
     long readBytes = 0;
     while (offset < endOffset
         && delivery.getEventsCount() < maxEventCount
@@ -118,12 +133,24 @@ final class DeliveryReader {
         }
         if (EventFilter.matches(processor, record)) {
           if (rerun.dependsOnCommit(record)) {
-            return new Range(offset, undeclaredEvents, null);
+            return new Range(offset, undeclaredEvents, outcomes, null);
           }
           if (offset >= checkpoint.getMinStartOffset() && !rerun.isOmitted(offset, record)) {
             if (offset < maxStartOffset) {
               return new Range(
-                  offset, undeclaredEvents, FailureReason.FAILURE_REASON_REGISTRATION_UNKNOWN);
+                  offset,
+                  undeclaredEvents,
+                  outcomes,
+                  FailureReason.FAILURE_REASON_REGISTRATION_UNKNOWN);
+            }
+            String ownerId = ReplaceableOutcomes.findOwnerId(state, processor.getId(), record);
+            if (ownerId != null
+                && rerun.isFirstRun(offset)
+                && outcomes.stream().noneMatch(outcome -> outcome.ownerId().equals(ownerId))) {
+              if (ReplaceableOutcomes.isRerunning(state, state.findCheckpoint(keys, ownerId))) {
+                return new Range(offset, undeclaredEvents, outcomes, null);
+              }
+              outcomes.add(new ReplaceableOutcome(offset, ownerId));
             }
             if (!record.hasTimerFired()
                 || TimerOwnership.acceptsTimer(
@@ -137,13 +164,16 @@ final class DeliveryReader {
                 || !TimerOwnership.excludesTimer(
                     build.definition(), record.getTimerFired().getName())) {
               return new Range(
-                  offset, undeclaredEvents, FailureReason.FAILURE_REASON_UNDECLARED_TIMER);
+                  offset,
+                  undeclaredEvents,
+                  outcomes,
+                  FailureReason.FAILURE_REASON_UNDECLARED_TIMER);
             }
           }
         } else if (rerun.isFirstRun(offset)) {
           if (requiresRolledBackVersion(state, checkpoint, offset, record)) {
             return new Range(
-                offset, undeclaredEvents, FailureReason.FAILURE_REASON_UNDECLARED_TYPE);
+                offset, undeclaredEvents, outcomes, FailureReason.FAILURE_REASON_UNDECLARED_TYPE);
           }
           if (isUndeclaredSinceDeploy(state, checkpoint, offset, record)) {
             undeclaredEvents.add(new UndeclaredEvent(offset, record.getImported()));
@@ -152,7 +182,7 @@ final class DeliveryReader {
         offset++;
       }
     }
-    return new Range(offset, undeclaredEvents, null);
+    return new Range(offset, undeclaredEvents, outcomes, null);
   }
 
   private static DeliveredEvent.Builder createEvent(

@@ -102,9 +102,12 @@ public final class Dispatcher {
     hosts.unparkHost(new Host.Id(stream, processorId));
   }
 
-  /** Removes the parked hosts of an erased stream. The others find no checkpoint in their turn. */
+  /** Removes the hosts of an erased stream that get no turn. The others find no checkpoint then. */
   public void reviewParkedHosts(String stream) {
-    List.copyOf(hosts.queues).forEach(queue -> reviewParkedHost(stream, queue.processorId));
+    for (ProcessorQueue queue : List.copyOf(hosts.queues)) {
+      reviewParkedHost(stream, queue.processorId);
+      hosts.resumeHostAwaitingRerun(new Host.Id(stream, queue.processorId));
+    }
   }
 
   /** Starts no rebuild of one host until {@link #endRebuildDelay}, or for a few seconds. */

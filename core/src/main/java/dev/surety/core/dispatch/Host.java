@@ -17,7 +17,10 @@ final class Host {
     READY,
     /** Queued for certain workers: those of one build, or the next one after a failure or loss. */
     WAITING,
-    /** A standby version must not take it, until the workers or the registration change. */
+    /**
+     * A standby version must not take it, until the workers or the registration change. See also
+     * {@link Host#awaitsRerun}.
+     */
     DEFERRED,
     /** Its state takes several tasks to read. */
     LOADING,
@@ -60,6 +63,9 @@ final class Host {
   long singleFromOffset;
 
   long singleUntilOffset;
+
+  /** It is deferred at an outcome that the rerun of another processor may replace. */
+  boolean awaitsRerun;
 
   /** The worker has no cached state, so the next delivery carries all of it. */
   boolean stateNeeded;
@@ -110,6 +116,7 @@ final class Host {
       queue.activeBackgroundCount--;
     }
     state = State.UNASSIGNED;
+    awaitsRerun = false;
     return this;
   }
 

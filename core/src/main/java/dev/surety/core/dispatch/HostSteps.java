@@ -15,7 +15,6 @@ import dev.surety.protocol.HeapSizes;
 import dev.surety.protocol.Isolation;
 import dev.surety.protocol.ResetState;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -98,8 +97,13 @@ final class HostSteps {
         DeliveryReader.readEvents(
             state, keys, checkpoint, slot.build, host.getEventLimit(cursor), builder);
     if (range.endOffset() == cursor) {
+      FailureReason blocker = range.blocker();
+      if (blocker == null) {
+        host.queue.addDeferredHost(host);
+        host.awaitsRerun = true;
+        return 1;
+      }
       var planner = new HostPlanner(state, host, keys, checkpoint);
-      FailureReason blocker = Objects.requireNonNull(range.blocker(), "blocker");
       return runStep(host, checkpoint, planner, planner.planBlockedEvent(slot.build, blocker));
     }
     if (builder.getEventsCount() == 0) {

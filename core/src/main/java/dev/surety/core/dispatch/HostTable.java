@@ -247,6 +247,14 @@ final class HostTable {
     }
   }
 
+  /** Does nothing unless the host awaits a rerun. Its next turn finds out if that has ended. */
+  void resumeHostAwaitingRerun(Host.Id id) {
+    Host host = hosts.get(id);
+    if (host != null && host.awaitsRerun) {
+      resumeHost(host.queue.removeHost(host));
+    }
+  }
+
   void unparkHosts(ProcessorQueue queue) {
     var budget = new WorkBudget(state);
     for (Host host : queue.parkedHosts.listHosts()) {
@@ -308,7 +316,9 @@ final class HostTable {
   }
 
   private void reviewHost(Host host, Checkpoint checkpoint) {
-    if (!tryPromoteHost(host, checkpoint)
+    if (host.awaitsRerun) {
+      resumeHostAwaitingRerun(host.id);
+    } else if (!tryPromoteHost(host, checkpoint)
         && host.getState() == State.PARKED
         && (!checkpoint.getFailure().getParked() || state.needsRebuild(checkpoint))) {
       unparkHost(host.id);

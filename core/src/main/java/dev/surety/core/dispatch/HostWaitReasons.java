@@ -26,6 +26,9 @@ final class HostWaitReasons {
       return HostWaitReason.HOST_WAIT_REASON_PARKED;
     }
     Host host = hosts.findHost(new Host.Id(stream, processorId));
+    if (host != null && host.awaitsRerun) {
+      return HostWaitReason.HOST_WAIT_REASON_RERUN;
+    }
     return switch (host == null ? Host.State.UNASSIGNED : host.getState()) {
       case DELIVERED, COMMITTING, MERGING -> HostWaitReason.HOST_WAIT_REASON_PROCESSING;
       default -> getWorkerReason(hosts.findQueue(processorId), host, checkpoint);

@@ -68,6 +68,7 @@ public final class LaterOutputs {
           .setStartOffset(stream.getNextOffset())
           .getCheckBuilder()
           .setEndOffset(stream.getNextOffset())
+          .setOutcomeCommitCount(OutputChecks.getOutcomeCommitCount(stream, processorId))
           .setRecoveryCount(state.getConfiguration().getRecoveryCount());
       for (Checkpoint checkpoint : checkpoints) {
         raiseSourceEnd(

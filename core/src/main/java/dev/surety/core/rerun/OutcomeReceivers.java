@@ -5,6 +5,7 @@ import dev.surety.core.state.CheckpointPhases;
 import dev.surety.core.state.PartitionState;
 import dev.surety.core.state.StreamWriter;
 import dev.surety.protocol.Checkpoint;
+import dev.surety.protocol.CheckpointOrBuilder;
 import dev.surety.protocol.ObligationNote;
 import dev.surety.protocol.ObligationRecorded;
 import dev.surety.protocol.ObligationSettled;
@@ -29,6 +30,10 @@ final class OutcomeReceivers {
     return wasDeclared(state, checkpoint, ANY_OUTCOME) || wasDeclared(state, checkpoint, ANY_NOTE);
   }
 
+  static boolean hasState(CheckpointOrBuilder receiver) {
+    return receiver.hasWriterVersion() || receiver.getStateBytes() > 0;
+  }
+
   /**
    * Whether another processor has received the outcome of the settled obligation {@code recorded},
    * and has an output since or a state. A rerun does not rebuild that state, so it can cause an
@@ -41,9 +46,7 @@ final class OutcomeReceivers {
       ObligationRecorded recorded,
       BiPredicate<Checkpoint, Long> hasOutputFrom) {
     for (Checkpoint receiver : listReceivers(stream, recorded)) {
-      boolean hasState =
-          (receiver.hasWriterVersion() || receiver.getStateBytes() > 0)
-              && !stream.state.isRemoved(receiver.getProcessorId());
+      boolean hasState = hasState(receiver) && !stream.state.isRemoved(receiver.getProcessorId());
       for (long offset : listOutcomeOffsets(recorded)) {
         if (hasReceived(stream, receiver, offset)
             && (hasState || hasOutputFrom.test(receiver, offset))) {

@@ -60,7 +60,8 @@ public final class OutputChecks {
     }
     Checkpoint checkpoint = stream.findCheckpoint(processorId);
     if (check.getRecoveryCount() != stream.state.getConfiguration().getRecoveryCount()
-        || (checkpoint != null && hasNewOutput(checkpoint, eventOffset, check))) {
+        || (checkpoint != null && hasNewOutput(checkpoint, eventOffset, check))
+        || getOutcomeCommitCount(stream, processorId) != check.getOutcomeCommitCount()) {
       return true;
     }
     var rules = new RerunRules(stream, processorId);
@@ -77,6 +78,12 @@ public final class OutputChecks {
       }
     }
     return false;
+  }
+
+  /** See {@link ReplaceableOutcomes#recordCommit}. */
+  static long getOutcomeCommitCount(StreamWriter stream, String processorId) {
+    Checkpoint checkpoint = stream.findCheckpoint(processorId);
+    return checkpoint == null ? 0 : checkpoint.getOutputs().getOutcomeCommitCount();
   }
 
   private static boolean hasNewOutput(Checkpoint checkpoint, long sourceOffset, OutputCheck check) {

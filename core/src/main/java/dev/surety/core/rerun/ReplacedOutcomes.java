@@ -154,7 +154,7 @@ public final class ReplacedOutcomes {
   }
 
   /** A finding that denies the effect invites the same retry as a failed outcome. */
-  private static boolean isDenyingNote(StreamRecord record) {
+  static boolean isDenyingNote(StreamRecord record) {
     return record.getObligationNote().getKind() != NoteKind.NOTE_KIND_UNSPECIFIED
         && OutcomeResolutions.deniesEffect(record.getObligationNote().getFinding());
   }

@@ -273,7 +273,7 @@ components:
               id: {type: string}
               cursor: {type: integer}
               behind: {type: boolean}
-              waiting_reason: {enum: [unconfirmed_restore, removed, paused, parked, no_worker, standby, worker_unavailable, retry_backoff, queued, processing, null], description: Why it is behind}
+              waiting_reason: {enum: [unconfirmed_restore, removed, paused, parked, rerun, no_worker, standby, worker_unavailable, retry_backoff, queued, processing, null], description: Why it is behind}
               waiting_detail: {type: [string, "null"], description: The reason as a sentence}
               lag: {type: integer, description: Records up to the last event that it has to see}
               state_bytes: {type: integer}

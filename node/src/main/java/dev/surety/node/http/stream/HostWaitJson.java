@@ -30,6 +30,8 @@ final class HostWaitJson {
       case HOST_WAIT_REASON_PARKED -> "The stream is parked at an event. Its error has the cause.";
       case HOST_WAIT_REASON_NO_WORKER ->
           "No worker that runs the processor is connected to the stream's leader.";
+      case HOST_WAIT_REASON_RERUN ->
+          "Its next event is an outcome of another processor, whose rerun of this stream has to end first.";
       case HOST_WAIT_REASON_STANDBY ->
           "Workers are connected, but their version may not take this stream."
               + " Check their logs and `surety processors list`.";
