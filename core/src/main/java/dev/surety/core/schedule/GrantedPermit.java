@@ -113,7 +113,9 @@ final class GrantedPermit implements Permit {
     EvidenceKind kind = evidence.getKind();
     boolean failed = FAILURE_KINDS.contains(kind) && !evidence.getMisconfigured();
     boolean refused = REFUSAL_KINDS.contains(kind) || evidence.getMisconfigured();
-    if (state == State.STARTED && kind == EvidenceKind.EVIDENCE_KIND_NOT_SENT) {
+    // A permit starts only on an open connection, so this is no evidence about the provider.
+    boolean hasMissedLease = state == State.STARTED && kind == EvidenceKind.EVIDENCE_KIND_NOT_SENT;
+    if (hasMissedLease) {
       scheduler.calls.discardStart(request, startNs);
     } else {
       scheduler.calls.recordEnd(
@@ -129,7 +131,7 @@ final class GrantedPermit implements Permit {
     // A replaced secret or URL must not pause the calls that use the current one.
     boolean affectsScope =
         !evidence.getOutdatedSettings() || kind == EvidenceKind.EVIDENCE_KIND_THROTTLED;
-    if (failed && affectsScope) {
+    if (failed && affectsScope && !hasMissedLease) {
       recordFailure(firstSend && kind == EvidenceKind.EVIDENCE_KIND_UNKNOWN, nowNs);
     } else if (refused && affectsScope && evidence.getScope() != RefusalScope.REFUSAL_SCOPE_CALL) {
       recordRefusal(evidence, nowNs);

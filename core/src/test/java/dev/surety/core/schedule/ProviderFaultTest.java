@@ -23,7 +23,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ProviderFaultTest extends SchedulingFixture {
   private static final Reply APPLIED = new Reply(EVIDENCE_KIND_APPLIED, 0.05);
@@ -101,9 +100,6 @@ class ProviderFaultTest extends SchedulingFixture {
 
   /** NOT_SENT after the start of a permit means that the call had a connection, but no lease. */
   @Test
-  @ExpectedToFail(
-      value = "GrantedPermit counts each NOT_SENT as a failure of the provider",
-      withExceptions = AssertionError.class)
   void sendLeasesThatEndOnOneNodeDoNotOpenTheBreaker() {
     startCluster(3, createProvider(200));
     var leaseEnded = new Reply(EvidenceKind.EVIDENCE_KIND_NOT_SENT, 0.001);
