@@ -27,7 +27,7 @@ It was 60% at first, from an older profile, which left little margin.
 | Slow commits on a long link | Kept for a node that starts on a bad link. Alone it flaps, because a node without leaders commits nothing |
 | **The rise of the shortest of five round trips** | Load adds little to it, it lasts without leaders, and a node that was always distant has none |
 
-Each node reports its own rise, so all controllers agree, also one that has just started.
+Each node reports its own rise, so all controllers agree, also one that has just started. A rise that lasts without packet loss [becomes the baseline](bugs/longer-route-keeps-a-node-sick.md).
 
 ## A starved node
 [An earlier attempt](cluster-control.md#real-processes) counted the wall time of preempted tasks, and accused healthy nodes. The run queue's times differ in two ways: they include the wait before a task, and they are compared with the other nodes' as a ratio to the work done.
@@ -68,4 +68,4 @@ The generator's timeout stays, because it is part of the scenario. The Java clie
 
 ## What remains
 - A node whose host withholds half of its CPU time alternates between sick and healthy, because it has few symptoms without leaders. A silence of over a second also resets its score. The doubling wait and [the penalty](bugs/slow-node-keeps-its-last-leader.md) bound the cost.
-- A send lease that ends on a slow node still counts as a failure for the provider's circuit breaker.
+  In `HealthTrackerTest.nodeThatStaysStarvedByItsHostRarelyGetsLeadersBack`, which is expected to fail and has no penalty, the node may take leaders 41 times in an hour. A limit above 80 s for the wait was not tried, since a repaired node would wait as long. The missing fact is the steal time of a node without leaders.

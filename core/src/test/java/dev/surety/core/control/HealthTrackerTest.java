@@ -203,9 +203,6 @@ class HealthTrackerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "LinkDelays keeps the shortest round trip until a process restarts",
-      withExceptions = AssertionError.class)
   void nodeWhoseRouteStaysLongerIsHealthyWithinTwentyOneMinutes() {
     observeLink(10, /* roundTripMs= */ 1);
     observeLink(21 * 60, /* roundTripMs= */ 31);
@@ -213,6 +210,20 @@ class HealthTrackerTest {
 
     observeLink(3, /* roundTripMs= */ 81);
     assertThat(tracker.getUnhealthyReasons()).containsOnlyKeys("b");
+  }
+
+  @Test
+  void nodeWhoseLinkStaysLossyStaysUnhealthy() {
+    observeLink(10, /* roundTripMs= */ 1);
+    observeLink(3, /* roundTripMs= */ 51);
+    while (nowNs < TimeUnit.HOURS.toNanos(1)) {
+      // One of 26 round trips includes a retransmission.
+      for (String peerId : List.of("a", "c")) {
+        linksOfB.recordRoundTrip(peerId, /* peerBootId= */ 1, /* roundTripMs= */ 300);
+      }
+      observeLink(5, /* roundTripMs= */ 51);
+      assertThat(tracker.getUnhealthyReasons()).containsOnlyKeys("b");
+    }
   }
 
   /** Node b commits slowly whenever it leads, and has no symptom without leaders. */
