@@ -79,16 +79,31 @@ public final class AddedTypes {
     deployment.clearReplacedTypes().addAllReplacedTypes(entries);
   }
 
-  /** Records every type that the processor has declared before {@code generation}. */
+  /**
+   * Records every type that the processor has declared before {@code generation}. A generation has
+   * at most one entry, since {@link #recordBacklog} takes a further closed one for code that ran.
+   *
+   * @param isOpen whether any record of a backlog may have waited for a worker
+   */
   static void recordFormerTypes(
-      ProcessorDeployment.Builder deployment, ProcessorDefinition processor, long generation) {
-    DeclaredTypes former =
-        DeclaredTypes.newBuilder()
-            .setEnd(generation)
-            .addAllPatterns(deployment.getFormerEventTypesList())
-            .addAllPatterns(deployment.getRolledBackEventTypesList())
-            .build();
-    deployment.addReplacedTypes(0, addPatterns(former, Declarations.getPatterns(processor)));
+      ProcessorDeployment.Builder deployment,
+      ProcessorDefinition processor,
+      long generation,
+      boolean isOpen) {
+    List<DeclaredTypes> entries = new ArrayList<>(deployment.getReplacedTypesList());
+    if (entries.isEmpty() || entries.getLast().getEnd() < generation) {
+      addEntry(
+          entries,
+          DeclaredTypes.newBuilder()
+              .setEnd(generation)
+              .addAllPatterns(Declarations.getPatterns(processor))
+              .build());
+    }
+    List<String> patterns = new ArrayList<>(deployment.getFormerEventTypesList());
+    patterns.addAll(deployment.getRolledBackEventTypesList());
+    entries.replaceAll(
+        entry -> addPatterns(entry, patterns).setOpen(entry.getOpen() || isOpen).build());
+    deployment.clearReplacedTypes().addAllReplacedTypes(entries);
   }
 
   /**

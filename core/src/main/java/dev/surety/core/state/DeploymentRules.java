@@ -120,15 +120,21 @@ public final class DeploymentRules {
 
   /**
    * Before feature version 4, nothing has recorded when a type was dropped. So the backlogs at the
-   * upgrade count as appended under every type that their processor has declared.
+   * upgrade count as appended under every type that their processor has declared. Nor has anything
+   * recorded which records waited before a handover, so all of them wait for its first worker.
    */
   public static Deployments recordTypesAtUpgrade(
       Deployments old, Deployments next, List<ProcessorDefinition> processors) {
     Deployments.Builder result = next.toBuilder();
     for (int index = 0; index < processors.size(); index++) {
       ProcessorDeployment.Builder deployment = result.getProcessorsBuilder(index);
-      if (deployment.getFormerEventTypesCount() > 0) {
-        AddedTypes.recordFormerTypes(deployment, processors.get(index), old.getGeneration() + 1);
+      if (deployment.getFormerEventTypesCount() > 0
+          || isAbsentSinceHandover(next.getProcessors(index))) {
+        AddedTypes.recordFormerTypes(
+            deployment,
+            processors.get(index),
+            old.getGeneration() + 1,
+            isAbsentSinceHandover(old.getProcessors(index)));
         deployment.setAwaitsFirstWorker(deployment.hasAbsenceGeneration());
       }
     }
@@ -219,6 +225,11 @@ public final class DeploymentRules {
     Deployments.Builder result = old.toBuilder();
     result.getProcessorsBuilderList().forEach(ProcessorDeployment.Builder::clearInheritedAbsences);
     return result.build();
+  }
+
+  private static boolean isAbsentSinceHandover(ProcessorDeployment deployment) {
+    return deployment.hasAbsenceGeneration()
+        && deployment.getAbsenceGeneration() <= deployment.getHandoverGeneration();
   }
 
   private static void recordHandover(
