@@ -1,7 +1,53 @@
 # Where the time goes in the main job
 
-**The cores are busy.** At `415c31af`, `deploy-production` resumes 99% of its 50,000 streams in 2.9 s, which is 2.5 times the limit of 1.15 s and 0.55 times release 0.3.0.
-Until 90% have resumed, the cluster's cores are 91% busy, and the tail after that is 4% of the time. So each stream still has to cost less CPU time.
+**The cores are busy.** After the speed work of 0.5.0, `deploy-production` resumes 99% of its 50,000 streams in 2.0 to 2.4 s, the medians of two series. That is 1.8 to 2.1 times the limit of 1.15 s, and 0.77 to 0.78 times release 0.4.0, against a floor of 0.75.
+Until 90% have resumed, the cores are 94% busy, and the tail after that is 7% of the time. So each stream still has to cost less CPU time. [The figures](figures-of-0-5-0.md) have every run.
+
+## After the speed work of 0.5.0
+Commit `760226cd` and release 0.4.0, each in its median run of three, on an otherwise idle machine with 32 AMD EPYC vCPUs. Milliseconds from the kill.
+
+| Phase | Of | Half | 90% | 99% | Last |
+|---|---|---|---|---|---|
+| JVM up | 2 workers | 371 | 436 | | 436 |
+| Accepted by every node | 2 workers | 544 | 552 | | 552 |
+| Appends acknowledged | 50,000 streams | 269 | 620 | 684 | 711 |
+| First effect | 12 partitions | 752 | 916 | | 982 |
+| Resumed | 12 partitions | 1,973 | 2,067 | | 2,073 |
+| | **50,000 streams** | **1,549** | **1,926** | **2,048** | **2,073** |
+| The same in 0.4.0 | | 2,024 | 2,515 | 2,633 | 2,654 |
+| [The limit](#the-limit) | | 874 | | 1,150 | |
+
+Until 90% had resumed, the 12 cores computed for 18.0 s (79%), were in the kernel for 3.6 (16%), waited for the disk for 0.1 and were idle for 1.2 (5%). Threads waited for a core for 34 s.
+The slowest 500 streams were at the end of two partitions' queues. Their appends were acknowledged at 637 ms against 269 for all, and the three nodes finished within 26 ms of each other.
+
+| Threads, until 90% | CPU s | |
+|---|---|---|
+| Nodes' event loops | 10.8 | 2.1 of it is system time |
+| Nodes' C2 compiler | 1.5 | [First compilations](worker-cost.md) of paths that only a storm takes |
+| Nodes' collector, peer network and log | 1.7 | The stores' writes now follow the burst |
+| Workers' carriers | 3.0 | |
+| Workers' C1 compiler, sockets, collector and warm-up | 3.1 | |
+
+The nodes use 16.3 CPU seconds and the workers 6.8, against 20.9 and 8.2 in 0.4.0, and 7.5 and 4 in the minimal cluster.
+
+### What now stands in the way
+A profile of the nodes at `6beacec1` or just after it, on a busy Intel machine:
+
+| Share | Work | Why it stays |
+|---|---|---|
+| 26% | Two HTTPS exchanges for each stream | About two fifths is the kernel. The scenario sends one event to a request, and the provider takes one call to a request |
+| 16% | Compilers | The nodes are under a minute old. [No option gained](worker-cost.md) |
+| 12% | Applying three or four commands | No applier has more than 3.6% |
+| 10% | Collector | What survives is work in flight |
+| 9% | Peer network and log | |
+| 5% each | Dispatching, and handling results | The state's one read is under 2% |
+
+No Java method has more than 2.2% by itself. The steps that could go whole are gone: the second command of a call that missed its commit, the second reads of heads and states, and the stores' writes during the burst.
+What is left would need a hand-written codec for commands and records, or HTTP without general-purpose parsers.
+
+### `zone-loss`
+[The final runs](figures-of-0-5-0.md#zone-loss) have the phases. In the second deploy, a survivor computes on 3.6 to 3.8 of its 8 cores, is in the kernel on 2.2 and has 2 idle. On average, 2.7 of its loops run and 1.9 wait for a core.
+That is as before the work, so the gain came from coordination and not from cheaper events: an event costs the nodes and workers 316 to 325 µs, against 352 in 0.4.0.
 
 ## Before the speed work of 0.5.0
 Commit `4039806d`, which has the first fixes of 0.5.0. One run of each job, with no violation.
