@@ -58,3 +58,5 @@ A second reader (a model) named these from reading. Only the last one was measur
 | Metadata | Fetches run one at a time. A peer that stops between its gossip and the fetch delays every other fetch by 5 s or more, and with it a node's start and `RebuildCheck`. A failed fetch counts as a reply without metadata, as a failed gossip always has |
 | Simulation | No simulated worker link accepts encoded states, and no seed is known to store entries beside the head or to use the long upload lease. Directed tests cover those |
 | Admission | At 5% to 12% over its capacity, a partition lets an append wait up to 2.5 s, while the manual speaks of a second of appends. At 60% over, the longest wait is 1.2 s. The code before the speed work does the same |
+| Added types | An `EARLIEST` processor that was registered before feature version 4 and never had a worker may omit its earlier history for a type that is added after the upgrade |
+| Reruns | A rerun that ends between two events, by an interrupted request, another version or a skip, releases an outcome that a receiver may then retry |
