@@ -169,6 +169,7 @@ final class ConnectionPool {
     for (Waiter waiter; (waiter = findNextWaiter()) != null; ) {
       waiters.remove(waiter);
       if (tryAssign(connection, waiter)) {
+        waiters.endTurn(waiter.getStream());
         if (waiters.size() > 0) {
           onDequeued.run();
         }
@@ -302,6 +303,7 @@ final class ConnectionPool {
     Waiter waiter = findNextWaiter();
     if (waiter != null) {
       waiters.remove(waiter);
+      waiters.endTurn(waiter.getStream());
       waiter.onConnectionFailure("cannot connect: " + ActiveCall.describeError(error));
     }
     openConnections();

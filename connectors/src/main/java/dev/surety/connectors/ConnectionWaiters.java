@@ -23,7 +23,7 @@ final class ConnectionWaiters {
   }
 
   /**
-   * Returns whether {@code waiter} was waiting. Its stream goes to the end of the round. Waiters
+   * Returns whether {@code waiter} was waiting. Its stream keeps its position in the round. Waiters
    * are served and time out in their order, so the search is short.
    */
   boolean remove(Waiter waiter) {
@@ -32,11 +32,18 @@ final class ConnectionWaiters {
       return false;
     }
     size--;
-    waitersByStream.remove(waiter.getStream());
-    if (!waiters.isEmpty()) {
-      waitersByStream.put(waiter.getStream(), waiters);
+    if (waiters.isEmpty()) {
+      waitersByStream.remove(waiter.getStream());
     }
     return true;
+  }
+
+  /** Moves {@code stream}, which has had its turn, to the end of the round. */
+  void endTurn(String stream) {
+    Deque<Waiter> waiters = waitersByStream.get(stream);
+    if (waiters != null) {
+      waitersByStream.putLast(stream, waiters);
+    }
   }
 
   /** Returns the oldest waiter of the next stream that {@code isEligible}. */
