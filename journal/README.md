@@ -14,6 +14,7 @@ Each file records one decision: the problem, every option with its numbers, what
 - [The figures of release 0.4.0](final-figures.md)
 - [Final trials of 0.4.0](final-trials.md)
 - [The groundwork of 0.5.0](groundwork-of-0-5-0.md)
+- [The figures of release 0.5.0](figures-of-0-5-0.md)
 
 ## Effects and providers
 
@@ -51,6 +52,7 @@ Each file records one decision: the problem, every option with its numbers, what
 - [Pools instead of heap shares](memory-pools.md)
 - [Bounds on memory and descriptors](resource-bounds.md)
 - [Budgets of the process, and counted work](process-budgets.md)
+- [Sizes at the limits](sizes-at-the-limits.md)
 
 ## Processors, deploys and SDKs
 
