@@ -33,8 +33,9 @@ The lost zone was stopped, and also cut off from the network: within seconds, bu
 | `5e6ab256` | 26, 139 | 2,844, 7,575, 2,955 | 7,540 | 3,383, 3,259 | 2.3 | 75 | 0.32% | 0.3, 0.1, 0.4 | 293, 32 |
 | `5e6ab256` | 26, 137 | 3,006, 8,155, 3,703 | **58,707** | 3,260, 1,493 | 2.1 | 75 | 0.53% | 0.3, 0.3, 1.2 | 290, 31 |
 | `5e6ab256` | 16, 139 | 2,456, 6,206, 2,902 | 3,444 | 2,905, 1,897 | 1.1 | 83 | 0.26% | 0.5, 0.3, 0.6 | 284, 30 |
+| 0.4.0 | 13, 156 | 2,584, 7,625, 7,150 | 9,559 | 3,998, 7,776 | 1.8 | 56 | 0.27% | 0.4, 0.1, 0.2 | 294, 39 |
 
 The floors of this release were 250 ms for the steady appends, 10 s for the second deploy and 5 s for the backlog, and all three runs reach them. The manual keeps the scenario's own, stricter floors.
 
-**These hosts withheld far less than in [the runs of 0.4.0](zone-loss.md#the-three-final-runs),** whose second deploys took 59 to 96 s. On them 0.4.0 itself takes under 10 s, so the gain is threefold and not thirtyfold. It ran twice and not three times.
+**These hosts withheld far less than in [the runs of 0.4.0](zone-loss.md#the-three-final-runs),** whose second deploys took 59 to 96 s. On them 0.4.0 itself takes under 10 s, so the gain is threefold and not thirtyfold. Only the second deploy, the steady p99 and the appends after the loss are better beyond the runs' ranges, and redundancy returns 20 s later. The builds did not strictly alternate.
 The 58 s are probably [a bug that was fixed afterwards](bugs/busy-stream-never-gets-a-connection.md). No run of the final build had a survivor with much steal.

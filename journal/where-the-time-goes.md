@@ -47,7 +47,7 @@ What is left would need a hand-written codec for commands and records, or HTTP w
 
 ### `zone-loss`
 [The final runs](figures-of-0-5-0.md#zone-loss) have the phases. In the second deploy, a survivor computes on 3.6 to 3.8 of its 8 cores, is in the kernel on 2.2 and has 2 idle. On average, 2.7 of its loops run and 1.9 wait for a core.
-That is as before the work, so the gain came from coordination and not from cheaper events: an event costs the nodes and workers 316 to 325 µs, against 352 in 0.4.0.
+That is as before the work, so the gain came from coordination and not from cheaper events: an event costs the nodes and workers 314 to 325 µs, against 333 to 353 in 0.4.0.
 
 ## Before the speed work of 0.5.0
 Commit `4039806d`, which has the first fixes of 0.5.0. One run of each job, with no violation.
