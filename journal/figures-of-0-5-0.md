@@ -39,3 +39,20 @@ The floors of this release were 250 ms for the steady appends, 10 s for the seco
 
 **These hosts withheld far less than in [the runs of 0.4.0](zone-loss.md#the-three-final-runs),** whose second deploys took 59 to 96 s. On them 0.4.0 itself takes under 10 s, so the gain is threefold and not thirtyfold. Only the second deploy, the steady p99 and the appends after the loss are better beyond the runs' ranges, and redundancy returns 20 s later. The builds did not strictly alternate.
 The 58 s are probably [a bug that was fixed afterwards](bugs/busy-stream-never-gets-a-connection.md). No run of the final build had a survivor with much steal.
+
+## Scenarios that should not get worse
+
+At `dc9c994b`, each beside another cluster on the same machine.
+
+| Scenario and field | 0.5.0 | 0.4.0 |
+|---|---|---|
+| `hot-stream`, both builds at once: p99 | 40.8, 47.5, 45.1 | 45.6, 47.7, 33.5 |
+| Its median | **13.4, 13.2, 10.7** | 7.7, 7.9, 9.8 |
+| Its p99 after the catch-up | **10.5, 12.2, 12.3** | 8.7, 10.3, 10.4 |
+| Its catch-up | 12,865, 13,458, 13,704 | 15,863, 16,345, 16,428 |
+| `latency`: p50, p99, cores | **3.52, 8.48, 1.67** | 3.18, 7.48, 1.54 |
+| `node-kill` | 284 | 333 |
+| `footprint`: node's MiB, bytes for a host | **1,124, 773** | It did not finish in the time allowed. Its own runs had 1,000 to 1,054, and 505 to 587 |
+| `gray-failure --seconds 15`, all faults with the lossy link: slowest effect, and with an unreachable provider | 4,243, 4,307 | |
+
+The bold figures are worse, and none is traced. The single runs had `gray-failure` beside them, whose load differed between the builds.
