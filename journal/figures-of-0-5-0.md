@@ -56,3 +56,16 @@ At `dc9c994b`, each beside another cluster on the same machine.
 | `gray-failure --seconds 15`, all faults with the lossy link: slowest effect, and with an unreachable provider | 4,243, 4,307 | |
 
 The bold figures are worse, and none is traced. The single runs had `gray-failure` beside them, whose load differed between the builds.
+
+Alone on the machine, with steal under 6 s:
+
+| Scenario, commit | 0.5.0 | 0.4.0 |
+|---|---|---|
+| `deploy-storm`, `dc9c994b` | 1,822 | 2,527 |
+| `full-restart`, `0c011da1` | **11,142, 9,662, 10,343** | 9,484, 9,855, 9,868 |
+| `growth --seconds 10 --rate 5000`, `0c011da1`: append p99 while replicas move, and `rate_ratio` in another run | 133; 1.00 | Not printed; 1.00 |
+| A repeated wait behind 10,000 and 1,000,000 records, which now [uses range scans](waits.md) | 31, 1,266 | 56, 4,687 |
+
+`full-restart` is 5% slower by its medians, and the ranges overlap. A larger write buffer leaves more entries to apply, but that was not measured.
+
+Not compared with 0.4.0: `overload`, `noisy-neighbor` and `footprint`. Not run: the erasure, which is unchanged, the wait at ten times that size, and `deploy-storm` against `1443928`.

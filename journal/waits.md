@@ -43,4 +43,4 @@ All 10,000 then settled. They were spread over three nodes: the first try sent a
 | A repeat with `wait=settled`, behind 10,000 and 1,000,000 records | 38 ms, 6.9 s |
 | A state of 100,000 keys, and one `key` of it | 515 to 716 ms, 3 to 4 ms |
 
-The repeat is the design's price. It uses point reads, and a range scan would probably be several times faster.
+The repeat is the design's price. It uses point reads, and a range scan would probably be several times faster. [It was](figures-of-0-5-0.md#scenarios-that-should-not-get-worse): 3.7 times.
